@@ -1,5 +1,5 @@
 // The nodes and shards, as the control group knows them.
-import { badge, count, figures, group, h, muted, row, table } from "./dom.js";
+import { badge, count, figures, group, h, muted, row, table, time } from "./dom.js";
 import { traffic } from "./traffic.js";
 import { polled, type View } from "./view.js";
 
@@ -9,6 +9,11 @@ type Member = Record<"name" | "role" | "machine" | "url" | "liveness", string> &
 type Cluster = { nodes: Member[] } & Record<
   "shards" | "groups" | "short" | "unreported" | "changing",
   number
+>;
+
+type Entry = { at: number; kind: string; from: string[]; to: string[] } & Record<
+  "reason" | "shard" | "node",
+  string | null
 >;
 
 function nodeRow({
@@ -60,7 +65,15 @@ function drawCluster({ nodes, shards, groups, short, unreported, changing }: Clu
   );
 }
 
+function drawHistory({ entries }: { entries: Entry[] }) {
+  const entryRow = ({ at, kind, reason, shard, node, from, to }: Entry) =>
+    row(time(at), kind, reason ?? "", shard ?? "", node ?? "", from.join(", "), to.join(", "));
+  const headings = ["Time", "What", "Why", "Shard", "Node", "From", "To"];
+  return table(headings, entries.map(entryRow).reverse(), "Nothing has happened yet.");
+}
+
 export const cluster: View = (api) => [
   traffic(api),
   polled(api, "Nodes and shards", "/v1/cluster", drawCluster),
+  polled(api, "History", "/v1/cluster/history?limit=30", drawHistory),
 ];

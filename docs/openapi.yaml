@@ -777,6 +777,39 @@ paths:
                     properties: { state: { enum: [one, both, mixed, apart, waiting] }, message: { type: string } }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/cluster/history:
+    get:
+      operationId: getClusterHistory
+      summary: What the cluster has done and why, oldest first; 400 until an upgrade from 0.5.0 is finalized
+      parameters:
+        - { name: after, in: query, schema: { $ref: "#/components/schemas/Count" }, description: "An entry's `seq`, or 0 for the oldest that is kept. Without it, the newest are given" }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, default: 100 }, description: "At most 1,000 are given" }
+      responses:
+        "200":
+          description: A page of the last 10,000 entries
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  entries:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        seq: { $ref: "#/components/schemas/Count" }
+                        at: { type: integer, description: Milliseconds since 1970 }
+                        kind: { enum: [handover, move, split, leader, joined, restarted, down, back, stalled, retired] }
+                        reason:
+                          enum: [loss, stuck, retirement, control, return, surplus, disk, waiting, overload, size, growth, zone, team, join, share, election, stop, null]
+                        shard: { type: [string, "null"], description: "A shard's number, or `control`" }
+                        node: { type: [string, "null"], description: "The node that it happened to, or the shard's leader" }
+                        from: { type: array, items: { type: string }, description: The stores that lose the leadership or a copy }
+                        to: { type: array, items: { type: string }, description: The stores that gain it }
+                  next: { type: [integer, "null"], description: "The `after` of the next page" }
+                  last: { type: integer, description: "The newest entry's `seq`, or 0" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/cluster/nodes/{name}:
     parameters: [$ref: "#/components/parameters/name"]
     delete:

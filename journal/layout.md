@@ -74,7 +74,7 @@ The [glossary](../docs/glossary.md) has those that a user meets. These are the o
 | Beat | A node's periodic message to its **relay**, the next node on its way to the controller. |
 | Referee | A store whose clock [must agree](clocks.md#the-rules-in-040) with a new event's time, whether or not it has a copy. |
 | Witness | A node that pings a silent one. Only its word makes that one **down**. |
-| Delay | How long work waits in a store's own queues. A store [lags](../docs/operations.md#a-node-that-lags) while it stays high. |
+| Delay | How long work waits in a store's own queues. A store [lags](../docs/placement.md#leaders) while it stays high. |
 | Recovery | How a copy that may have forgotten things comes to [vote again](replication.md#what-happens-when). |
 | Marker, stamp, ticket | The three parts of [the proof](replication.md#the-proof-of-a-current-disk) that a restarted store's disk is current. |
 | Takeover | A survivor's becoming the only voter of a group that has [lost its majority](../docs/operations.md#a-lost-majority). |

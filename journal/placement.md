@@ -174,7 +174,7 @@ question put the count out of step. Now only silence from the node last asked ma
 | A copy has mostly been behind for 12 s, on a machine that is over 93% busy | Replaces it, if its shard is under 1 GiB and another machine has room. |
 | Eight shards in use are changing, or one for 16 stores if that is more | Lets the others wait, until 3 s after each change. Repairs do not wait. |
 | A machine falls silent | Elects other leaders after about a second, and sends them the calls that waited. [Clients leave it](../docs/sdk.md#silent-nodes) as soon. A post without a key that had gone to the silent machine gets 503. |
-| A store [lags](../docs/operations.md#a-node-that-lags) | Moves its leaderships to the copies with the most room, and gives them back slowly. |
+| A store [lags](../docs/placement.md#leaders) | Moves its leaderships to the copies with the most room, and gives them back slowly. |
 | An executor has been silent for 1 s | Moves its leases. If its process has ended, restarted or is stopping, they move at once. |
 | A space runs on another machine than its leader, where an executor is under 15% busy | Moves the lease there between two events, once the leader has lasted 10 s. Each shard moves up to 16 a second. |
 | An executor is over 30% busy, and another a third less so | Moves its busiest spaces until the two are even: each second up to one in 50 of those that it has held for 30 s, or one in 8 of those that a failure brought. A space that makes much of that load moves only above 85%, or once after a failure. Each millisecond that events wait for a thread counts as 0.1% busy. |

@@ -2,6 +2,7 @@
 import { v7 } from "uuid";
 import { Carrier, type Request } from "./carrier.js";
 import type { ClientOptions } from "./client.js";
+import type { ClusterHistoryEntry } from "./cluster.js";
 import type { Untyped } from "./context.js";
 import type { Deployment, ListedProgram } from "./deployment.js";
 import { ConflictError, UnavailableError } from "./errors.js";
@@ -99,6 +100,12 @@ export class Admin {
     return space === undefined
       ? this.#pages("/v1/usage", "usage", { ...query, prefix }, options)
       : this.#pages(`${pathOf(space)}/usage`, "usage", query, options);
+  }
+
+  /** What the cluster has done and why, oldest first: all that it keeps, or what follows the entry whose `seq` is `after`. */
+  clusterHistory(options: CallOptions & { after?: number } = {}): AsyncGenerator<ClusterHistoryEntry> {
+    const query = { after: `${options.after ?? 0}`, limit: "1000" };
+    return this.#pages("/v1/cluster/history", "entries", query, options);
   }
 
   /** The number of whoever has the name now, for `signToken`. */
@@ -206,7 +213,7 @@ export class Admin {
 
   async *#pages(path: string, field: string, query: Record<string, string>, options: CallOptions) {
     let caller: Caller | undefined;
-    for (let after: string | null = ""; after !== null; ) {
+    for (let after: string | null = query.after ?? ""; after !== null; ) {
       const terms = this.#transport.terms(options, caller);
       caller = terms.caller;
       const page: Untyped = await this.#transport.request(

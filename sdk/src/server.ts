@@ -3,6 +3,7 @@ import { SignJWT } from "jose";
 import { checkedTenant } from "./tenants.js";
 
 export * from "./admin.js";
+export type * from "./cluster.js";
 export type * from "./deployment.js";
 export type * from "./usage.js";
 

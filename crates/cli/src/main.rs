@@ -113,6 +113,8 @@ enum Cluster {
     Init(members::Init),
     /// Move a node's work to the others, and retire it for good
     Remove(members::Remove),
+    /// Show what the cluster has done, and why: new leaders, moves, splits, repairs, restarts and stalls
+    History(commands::history::History),
     /// End a rolling upgrade. Afterwards no node can go back to the earlier release
     Finalize(commands::finalize::Finalize),
     /// After a loss of power, go on without a store that does not return
@@ -229,6 +231,7 @@ fn run(command: Command) -> Result<()> {
         Command::Cluster(Cluster::Add(command)) => command.run(),
         Command::Cluster(Cluster::Remove(command)) => command.run(),
         Command::Cluster(Cluster::Init(command)) => command.run(),
+        Command::Cluster(Cluster::History(command)) => command.run(),
         Command::Cluster(Cluster::Finalize(command)) => command.run(),
         Command::Cluster(Cluster::Resume(command)) => command.run(),
         Command::Cluster(Cluster::Recover(command)) => command.run(),

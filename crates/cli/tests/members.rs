@@ -5,13 +5,15 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use serde_json::json;
+use serde_json::{Value, json};
 use tidewell_lab::chaos::{Load, Recorder, Trial, until};
 use tidewell_lab::check::check;
 use tidewell_lab::client::{Client, ClusterView, Method, Request};
 use tidewell_lab::local::{LocalCluster, Options, Ports, Role};
 
 const LOAD: Load = Load { seed: 1, spaces: 12, rate: 100 };
+/// Eight shards for each of three stores, and the control group.
+const GROUPS: usize = 25;
 const ANSWERS_BETWEEN: u64 = 100;
 
 fn with_cluster(stores: usize, test: impl AsyncFnOnce(&mut LocalCluster) -> Result<()>) {
@@ -84,7 +86,7 @@ fn a_cluster_grows_to_twelve_stores_and_shrinks_back_with_kills_during_splits_an
         }
         settle(client).await?;
         let view = client.cluster().await?;
-        ensure!(view.shards >= 24 && view.running(Role::Store).all(|store| store.shards >= 3), "{view:?}");
+        ensure!(view.shards >= 72 && view.running(Role::Store).all(|store| store.shards >= 12), "{view:?}");
 
         // The founders go too, and with them the control group's first members.
         let stores = cluster.names(Role::Store);
@@ -224,7 +226,7 @@ fn a_rolling_restart_shows_clients_no_error_and_leaves_the_leaders_even() {
             handled += client.get(&format!("space-{number}"), "n").await?.as_u64().unwrap_or(0);
         }
         ensure!(answered > 0 && handled == answered, "{handled} events ran, and {answered} were answered");
-        reach(&client, "even leaders", |view| view.running(Role::Store).all(|store| store.leads == 2)).await
+        reach(&client, "even leaders", |view| view.running(Role::Store).all(|store| store.leads == 8)).await
     });
 }
 
@@ -267,7 +269,7 @@ fn the_survivor_of_a_lost_majority_takes_over_only_on_the_operators_word() {
 
         let shown = async |lost: &str, text: &str| {
             let groups = || Ok(cluster.operate(&["recover", "--lost", lost])?.matches(text).count());
-            until("all seven groups", async || groups().map(|count| count == 7)).await
+            until("all groups", async || groups().map(|count| count == GROUPS)).await
         };
         shown(&lost[0], &format!("waits for {}", lost[1])).await?;
         shown(&both, &format!("would go on from {survivor}")).await?;
@@ -298,8 +300,8 @@ fn lost_stores_that_were_only_stalled_are_fenced_until_they_start_empty() {
         lost.iter().for_each(|store| cluster.pause(store));
         let (both, url) = (lost.join(","), cluster.node(&survivor).url.clone());
         let recover = ["recover", "--lost", &both, "--url", &url, "--token", &cluster.token];
-        let all_stranded = async || Ok(cluster.operate(&recover)?.matches("would go on").count() == 7);
-        until("all seven groups", all_stranded).await?;
+        let all_stranded = async || Ok(cluster.operate(&recover)?.matches("would go on").count() == GROUPS);
+        until("all groups", all_stranded).await?;
         let said = cluster.operate(&[&recover[..], &["--accept-data-loss"]].concat())?;
         client.post_and_wait(&add_one("shop", "second")).await?;
 
@@ -353,5 +355,54 @@ fn a_second_node_under_a_running_nodes_name_is_told_so_and_does_no_harm() {
         deploy_counter(&client, "shop").await?;
         client.post_and_wait(&add_one("shop", "first")).await?;
         settle(&client).await
+    });
+}
+
+#[test]
+fn the_history_tells_what_the_cluster_did_and_why_and_outlasts_a_restart_of_all_nodes() {
+    with_cluster(3, async |cluster| {
+        let client = client_of(cluster)?;
+        settle(&client).await?;
+        let joined = cluster.add(Role::Store)?;
+        settle(&client).await?;
+        cluster.remove(&joined)?;
+        let read = async |query: &str| {
+            client.call::<Value>(&Request::get(format!("/v1/cluster/history?{query}"))).await
+        };
+        let entries = async || {
+            anyhow::Ok(read("after=0&limit=1000").await?["entries"].as_array().context("no entries")?.clone())
+        };
+        let tells = async |wanted: Value| {
+            let is_it =
+                |it: &Value| wanted.as_object().into_iter().flatten().all(|(name, value)| it[name] == *value);
+            until(&wanted.to_string(), async || Ok(entries().await?.iter().any(is_it))).await
+        };
+        tells(json!({ "kind": "joined", "node": joined })).await?;
+        tells(json!({ "kind": "move", "reason": "join", "to": [joined] })).await?;
+        tells(json!({ "kind": "move", "reason": "retirement", "from": [joined] })).await?;
+        tells(json!({ "kind": "retired", "node": joined })).await?;
+        let before: Vec<Value> = entries().await?;
+
+        cluster.kill_all()?;
+        cluster.restart_killed()?;
+        tells(json!({ "kind": "restarted", "node": "store-2" })).await?;
+        ensure!(entries().await?.starts_with(&before));
+        let page = read("after=2&limit=3").await?;
+        ensure!(page["entries"] == json!(before[2..5]) && page["next"] == 5, "{page}");
+        let page = read("limit=1").await?;
+        ensure!(page["entries"][0]["seq"] == page["last"] && page["next"].is_null(), "{page}");
+        for query in ["after=-1", "limit=0", "limit=x", "since=1"] {
+            ensure!(
+                client.send(0, &Request::get(format!("/v1/cluster/history?{query}"))).await?.status == 400
+            );
+        }
+        let shown = cluster.operate(&["history", "--limit", "5000"])?;
+        ensure!(
+            shown
+                .lines()
+                .any(|it| it.contains(&format!("moves from {joined}")) && it.contains("a store retires"))
+        );
+        ensure!(cluster.operate(&["history", "--limit", "3", "--json"])?.lines().count() == 3);
+        Ok(())
     });
 }

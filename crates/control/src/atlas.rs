@@ -13,6 +13,7 @@ use tidewell_model::{NodeId, ShardId, Tenant};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::fence::{Fence, Packed, whole_store};
+use crate::planner::TeamId;
 
 /// The control group has yet to publish anything.
 pub(crate) const GENESIS_VERSION: u64 = 1;
@@ -32,6 +33,7 @@ pub(crate) enum Key {
     Absence(NodeId),
     Fence(NodeId),
     ClusterVersion,
+    Team(NodeId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +57,8 @@ pub(crate) enum Entry {
     Fence(Fence),
     /// Absent while it is the first.
     ClusterVersion(Version),
+    /// From version 6. A store's.
+    Team(NodeId, TeamId),
 }
 
 /// A time in which a store was down and had no vote, so that no roll call need wait for it. The later is the greater.
@@ -78,6 +82,7 @@ impl Entry {
             Self::Absence(node, _) => Key::Absence(*node),
             Self::Fence(fence) => Key::Fence(fence.store.id()),
             Self::ClusterVersion(_) => Key::ClusterVersion,
+            Self::Team(store, _) => Key::Team(*store),
         }
     }
 
@@ -199,6 +204,10 @@ impl Atlas {
 
     pub(crate) fn era(&self) -> Option<Era> {
         if let Some(Entry::Era(era)) = self.get(Key::Era) { Some(*era) } else { None }
+    }
+
+    pub(crate) fn team(&self, store: NodeId) -> Option<TeamId> {
+        if let Some(Entry::Team(_, team)) = self.get(Key::Team(store)) { Some(*team) } else { None }
     }
 
     fn absence(&self, store: NodeId) -> Option<Absence> {
@@ -366,7 +375,11 @@ impl Atlas {
                 Entry::Control(members) => change.control = Some(members),
                 Entry::ControlGeneration(generation) => change.control_generation = generation,
                 Entry::ClusterVersion(version) => change.cluster_version = Some(version),
-                Entry::Cluster(_) | Entry::Era(_) | Entry::Absence(..) | Entry::Fence(_) => {}
+                Entry::Cluster(_)
+                | Entry::Era(_)
+                | Entry::Absence(..)
+                | Entry::Fence(_)
+                | Entry::Team(..) => {}
             }
         }
         change

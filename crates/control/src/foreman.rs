@@ -217,7 +217,14 @@ fn next_step(order: &Order, state: &ShardReport, swaps: &Swaps) -> Option<Step> 
             let swap = swaps.next(state, members, *leader);
             // With five members, the control group would give votes to all.
             let may_add = route.shard != CONTROL_GROUP || swap.is_none();
-            if let Some(learner) = unwanted().find(|node| has_spare && state.learners.contains(node)) {
+            // A lost member stays until its replacement votes. If it returns first, the repair is called off.
+            let may_return = route.shard != CONTROL_GROUP
+                && route.replicas.len() == members.len() + 1
+                && members.iter().any(|node| state.learners.contains(node))
+                && route.replicas.len() - state.learners.len() < members.len();
+            if let Some(learner) =
+                unwanted().find(|node| has_spare && !may_return && state.learners.contains(node))
+            {
                 Some(Step::Remove(learner))
             } else if resigns_early(state, members) {
                 resign(members)

@@ -30,16 +30,14 @@ mod versions;
 pub use atlas::{Atlas, AtlasError};
 pub use badge::{Allegiance, Badge, Objection};
 pub use census::Census;
-pub use controller::{Controller, call_roll, redirect};
+pub use controller::{Controller, OrderCounts, call_roll, redirect};
 pub use foreman::{Errand, Foreman, Step, order_to_split};
 pub use member::{Member, MemberAction, Seed};
 pub use pinned::Pinned;
 pub use planner::Policy;
-pub use protocol::{Activity, Bequest, Holding, ShardReport};
+pub use protocol::{Activity, Appetite, Bequest, Holding, Remarks, ShardReport};
 pub use versions::{VERSIONS, stop_for, why_unsupported};
 
 /// How many copies a shard has.
 const COPIES: usize = 3;
-/// Enough that a dead store's leaders spread over the others, and few enough to batch well.
-const SHARDS_PER_STORE: usize = 2;
 pub use salvage::name_the_awaited;

@@ -1,13 +1,16 @@
 //! What members, foremen and the controller say to each other.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidewell_model::cluster::{Answer, ClusterId, ClusterMessage, NodeInfo, Question, Role};
+use tidewell_model::cluster::{
+    Answer, CONTROL_GROUP, ClusterId, ClusterMessage, ClusterStatus, NodeInfo, Question, Role,
+};
 use tidewell_model::routing::Route;
 use tidewell_model::storage::HashRange;
 use tidewell_model::version::{Build, Version, Versions};
-use tidewell_model::{ApiError, BootId, Message, NodeId, ShardId, SpaceHash, Text, wire};
+use tidewell_model::{ApiError, BootId, Message, NodeId, ShardId, SpaceHash, Text, UnixMs, wire};
 
 use crate::atlas::Delta;
 use crate::census::Census;
@@ -101,6 +104,19 @@ pub(crate) enum ToMember {
         question: Question,
         stores: Vec<NodeId>,
     },
+    /// From version 6: a `Beat`, with each report's remarks.
+    RemarkedBeat {
+        stamp: Stamp,
+        stays: bool,
+        tidings: Tidings,
+        remarks: Vec<Remarks>,
+    },
+    /// From version 6: an `Answer` with a status, and each node's cut links.
+    Status {
+        number: u64,
+        status: ClusterStatus,
+        cut_links: Vec<Vec<NodeId>>,
+    },
 }
 
 /// A node that has no map.
@@ -155,6 +171,33 @@ pub(crate) struct Tidings {
     pub silent: Vec<(NodeId, Option<Stamp>)>,
 }
 
+impl Tidings {
+    /// Only a node that knows of version 6 makes any, so all others can read them.
+    fn remarks(&self) -> Option<Vec<Remarks>> {
+        let all = || self.reports.iter().map(|report| &report.activity.remarks);
+        all().any(|it| *it != Remarks::default()).then(|| all().cloned().collect())
+    }
+
+    pub fn with_remarks(mut self, remarks: Vec<Remarks>) -> Self {
+        self.reports.iter_mut().zip(remarks).for_each(|(report, remarks)| report.activity.remarks = remarks);
+        self
+    }
+
+    pub fn for_controller(self) -> ToController {
+        match self.remarks() {
+            Some(remarks) => ToController::RemarkedBeat(self, remarks),
+            None => ToController::Beat(self),
+        }
+    }
+
+    pub fn for_member(self, stamp: Stamp, stays: bool) -> ToMember {
+        match self.remarks() {
+            Some(remarks) => ToMember::RemarkedBeat { stamp, stays, tidings: self, remarks },
+            None => ToMember::Beat { stamp, stays, tidings: self },
+        }
+    }
+}
+
 /// A message on its way down the tree.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Letter {
@@ -178,6 +221,8 @@ pub(crate) enum ToController {
         heir: NodeId,
         lost: Vec<NodeId>,
     },
+    /// From version 6: a `Beat`, with each report's remarks.
+    RemarkedBeat(Tidings, Vec<Remarks>),
     /// Takes the place of `Beat` in the next version. It stays last.
     #[cfg(feature = "next")]
     TimedBeat {
@@ -246,6 +291,11 @@ pub(crate) enum Order {
 }
 
 impl Order {
+    /// `None` unless it changes them.
+    pub fn members(&self) -> Option<&[NodeId]> {
+        if let Self::Place { members, .. } = self { Some(members) } else { None }
+    }
+
     pub fn is_fulfilled(&self, route: &Route) -> bool {
         match self {
             Self::Split(points) => !points.iter().any(|&at| divides(route, at)),
@@ -288,17 +338,74 @@ pub struct Activity {
     pub awaited: BTreeSet<NodeId>,
     /// It is handing its work over, and wants no more.
     pub stopping: bool,
-    /// The thousandths of the last second in which its cores were busy, whoever used them.
+    /// The thousandths of the last second in which its cores were busy, whoever used them, unless at a low priority.
     pub busy: u16,
-    /// How many shards a store is willing to lead, if it lags or has lately done so. 0 while it is too slow to be handed any.
+    /// How many shards a store is willing to lead, if there is a limit. See [`Self::appetite`].
     pub most_leads: Option<u64>,
     /// The ids of the cluster's secrets that open it, its own first.
     pub secrets: Vec<Text>,
     /// For each shard that it leads and has opened, the spaces whose secrets are not under just those.
     pub spaces_to_reencrypt: BTreeMap<ShardId, u64>,
+    /// Sent apart from the rest.
+    #[serde(skip)]
+    pub remarks: Remarks,
+}
+
+/// What version 6 adds to an [`Activity`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Remarks {
+    /// What its clock shows.
+    pub wall: UnixMs,
+    /// The thousandths of the last second in which its cores ran this process.
+    pub own_busy: u16,
+    /// Those that it may run on.
+    pub cores: u16,
+    /// A store's writes have lately waited for its disk.
+    pub stalls: bool,
+    /// The peers that it reaches only through a third node.
+    pub cut_links: Vec<NodeId>,
+}
+
+/// Whether a store could lead more, as its queues tell.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Appetite {
+    #[default]
+    Willing,
+    /// It has just been slow.
+    Sated,
+    /// Its queues have been waiting for seconds, so it should lead less.
+    Overloaded,
 }
 
 impl Activity {
+    fn leads(&self) -> u64 {
+        self.led.iter().filter(|it| it.route.shard != CONTROL_GROUP).count() as u64
+    }
+
+    /// With the shares of its cores' time that anyone has used, and that this process has.
+    pub fn with_cores(mut self, cores: u16, busy: f32, own: f32) -> Self {
+        self.remarks.cores = cores;
+        (self.busy, self.remarks.own_busy) = ((1e3 * busy) as u16, (1e3 * own) as u16);
+        self
+    }
+
+    pub fn with_appetite(self, appetite: Appetite) -> Self {
+        let most_leads = match appetite {
+            Appetite::Willing => None,
+            Appetite::Sated => Some(self.leads()),
+            Appetite::Overloaded => Some(self.leads().saturating_sub(1)),
+        };
+        Self { most_leads, ..self }
+    }
+
+    pub fn appetite(&self) -> Appetite {
+        match self.most_leads.map(|most| most.cmp(&self.leads())) {
+            None | Some(Ordering::Greater) => Appetite::Willing,
+            Some(Ordering::Equal) => Appetite::Sated,
+            Some(Ordering::Less) => Appetite::Overloaded,
+        }
+    }
+
     /// That of a node's store, if it has one, and of its executor.
     pub fn of_node(store: Option<Self>, leases: u64, is_stopping: bool) -> Self {
         Self { leases, ..store.unwrap_or(Self { spaces: leases, stopping: is_stopping, ..Self::default() }) }
@@ -311,7 +418,7 @@ pub struct ShardReport {
     /// The voters that have recovered and follow closely, the leader among them.
     pub caught_up: Vec<NodeId>,
     pub learners: Vec<NodeId>,
-    /// The members that have been silent for long enough to be replaced.
+    /// The members that have been silent, or stuck behind, for long enough to be replaced.
     pub lost: Vec<NodeId>,
     /// Its foreman is working on an order.
     pub has_order: bool,

@@ -99,6 +99,7 @@ fn member(name: &str, role: Role) -> NodeStatus {
     let (name, machine, address, url) = (name.parse().unwrap(), "".into(), "".into(), "".into());
     let info = NodeInfo { name, role, machine, zone: None, address, url };
     NodeStatus {
+        cut_links: Vec::new(),
         info,
         liveness: Liveness::Up,
         build: None,

@@ -246,6 +246,16 @@ fn seeds_with_imports_keep_every_promise() {
     assert!(run_all(seeds.take(20), run_seed).counts.contains_key("commits that skipped triggers"));
 }
 
+#[test]
+fn no_order_lacks_a_cause_and_the_cluster_is_calm_again_within_a_minute() {
+    let summary = run_all(8..24, tidewell_lab::sim::run_calm);
+    for order in
+        ["Handover for Waiting after Starvation", "Move for Loss after Loss", "Move for Join after Join"]
+    {
+        assert!(summary.counts.contains_key(order), "{summary}");
+    }
+}
+
 /// How many of steady clients' posts fail, and their longest wait.
 fn served(machines: usize, rate: u32, trouble: tidewell_lab::sim::Trouble) -> (u64, u64) {
     let counts = tidewell_lab::sim::run_served(0, machines, rate, trouble).unwrap().counts;

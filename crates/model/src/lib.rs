@@ -9,8 +9,8 @@ mod space;
 pub use basics::backoff::backoff;
 pub use basics::{error, ids, json, limits, seniority, time};
 pub use protocol::{
-    backup, caller, cluster, delta, feed, following, load, message, request, roster, routing, subscription,
-    succession, traffic, usage, version, watch, wave, wire,
+    backup, caller, cluster, cluster_history, delta, feed, following, load, message, request, roster,
+    routing, subscription, succession, traffic, usage, version, watch, wave, wire,
 };
 pub use seams::{mark, near, prefetch, run, storage, trail};
 pub use space::{backlog, bounds, era, event, hook, hops, index, marks, outbox, program, schedule, triggers};

@@ -4,34 +4,54 @@ use std::time::Duration;
 
 use rustix::thread::{CpuSet, sched_getaffinity};
 
+use crate::usage::process_cpu_time;
+
 pub(crate) struct Crowding {
     window: Duration,
-    share: f32,
-    last: (Duration, Counts),
+    shares: Shares,
+    /// When they were read, and the process's CPU time then.
+    last: (Duration, Counts, Duration),
+}
+
+/// Of the cores' time, each from 0 to 1. They are 0 where the system does not tell.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Shares {
+    pub busy: f32,
+    /// Without the work of low priority, which would give way.
+    pub pressing: f32,
+    /// This process's part of that.
+    pub own: f32,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 struct Counts {
     busy: u64,
+    niced: u64,
     all: u64,
 }
+
+const COUNT: Duration = Duration::from_millis(10);
 
 impl Crowding {
     /// The kernel counts in hundredths of a second.
     pub fn over(window: Duration) -> Self {
-        Self { window, share: 0.0, last: (Duration::ZERO, read_counts().unwrap_or_default()) }
+        let last = (Duration::ZERO, read_counts().unwrap_or_default(), process_cpu_time());
+        Self { window, shares: Shares::default(), last }
     }
 
-    /// From 0 to 1. It is 0 where the system does not tell.
-    pub fn at(&mut self, now: Duration) -> f32 {
-        let (then, before) = self.last;
+    pub fn at(&mut self, now: Duration) -> Shares {
+        let (then, before, used_before) = self.last;
         if now >= then + self.window {
-            let counts = read_counts().unwrap_or_default();
+            let (counts, used) = (read_counts().unwrap_or_default(), process_cpu_time());
             let all = counts.all.saturating_sub(before.all).max(1);
-            self.share = counts.busy.saturating_sub(before.busy).min(all) as f32 / all as f32;
-            self.last = (now, counts);
+            let share =
+                |of: fn(Counts) -> u64| of(counts).saturating_sub(of(before)).min(all) as f32 / all as f32;
+            let pressing = share(|it| it.busy - it.niced);
+            let own = used.saturating_sub(used_before).div_duration_f32(COUNT) / all as f32;
+            self.shares = Shares { busy: share(|it| it.busy), pressing, own: own.min(pressing) };
+            self.last = (now, counts, used);
         }
-        self.share
+        self.shares
     }
 }
 
@@ -46,9 +66,10 @@ fn count(stat: &str, is_ours: impl Fn(usize) -> bool) -> Counts {
             Vec::from_iter(line.strip_prefix("cpu")?.split(' ').map_while(|it| it.parse::<u64>().ok()));
         let &[core, user, nice, system, idle, on_disk, irq, soft_irq, stolen] = numbers.first_chunk()?;
         let busy = user + nice + system + irq + soft_irq + stolen;
-        is_ours(core as usize).then_some((busy, busy + idle + on_disk))
+        is_ours(core as usize).then_some(Counts { busy, niced: nice, all: busy + idle + on_disk })
     };
-    let add = |sum: Counts, (busy, all): (u64, u64)| Counts { busy: sum.busy + busy, all: sum.all + all };
+    let add =
+        |a: Counts, b: Counts| Counts { busy: a.busy + b.busy, niced: a.niced + b.niced, all: a.all + b.all };
     stat.lines().filter_map(of_core).fold(Counts::default(), add)
 }
 
@@ -60,7 +81,7 @@ mod tests {
     fn only_the_nodes_own_cores_count_and_a_wait_for_the_disk_is_idle() {
         let stat = "cpu  1 9 9 9 9 9 9 9 0 0\ncpu0 500 0 0 0 0 0 0 0 0 0\ncpu1 10 1 2 40 7 0 3 4 0 0\n\
                     cpu2 5 0 0 28 0 0 0 0 0 0\nintr 1 2 3 4 5 6 7 8 9\n";
-        assert_eq!(count(stat, |core| core > 0), Counts { busy: 25, all: 100 });
+        assert_eq!(count(stat, |core| core > 0), Counts { busy: 25, niced: 1, all: 100 });
         assert!(read_counts().unwrap().all > 0);
     }
 }

@@ -37,6 +37,7 @@ impl Collector for NodeMetrics {
         inbox.iter().try_for_each(|inbox| store(out, &inbox.readings()))?;
         inbox.iter().try_for_each(|inbox| disk(out, inbox))?;
         inbox.iter().try_for_each(|inbox| copy_lags(out, &inbox.readings(), &parts.membership))?;
+        inbox.iter().try_for_each(|inbox| orders(out, &inbox.readings()))?;
         inbox.iter().try_for_each(|inbox| scrub(out, inbox))?;
         if role.executes() { executor(out, &lanes.stats()) } else { Ok(()) }
     }
@@ -85,7 +86,7 @@ fn store(out: &mut DescriptorEncoder, readings: &StoreReadings) -> fmt::Result {
         ("delay_milliseconds", "How long work waits in this node's queues", readings.delay),
         (
             "wary",
-            "1 while it limits the shards that it leads, because it lags or has lagged",
+            "1 while it wants no further shard to lead, because its queues wait or its disk is slow",
             readings.is_wary.into(),
         ),
         ("spaces", "Spaces in the led shards", sum(|shard| shard.spaces)),
@@ -130,6 +131,17 @@ fn copy_lags(out: &mut DescriptorEncoder, readings: &StoreReadings, membership: 
     for (&node, &lag) in &readings.copy_lags {
         let Some(name) = membership.name_of(node) else { continue };
         ConstGauge::new(lag as i64).encode(family.encode_family(&[("peer", name.as_str())])?)?;
+    }
+    Ok(())
+}
+
+fn orders(out: &mut DescriptorEncoder, readings: &StoreReadings) -> fmt::Result {
+    let help = "Handovers, moves and splits that this node has ordered as the control group's leader";
+    let mut family = out.encode_descriptor("tidewell_control_orders", help, None, MetricType::Counter)?;
+    for ((kind, reason), &count) in &readings.orders {
+        let labels = [("kind", format!("{kind:?}")), ("reason", format!("{reason:?}"))];
+        ConstCounter::new(count)
+            .encode(family.encode_family(&labels.map(|(name, it)| (name, it.to_lowercase())))?)?;
     }
     Ok(())
 }

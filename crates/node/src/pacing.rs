@@ -22,7 +22,7 @@ pub(crate) async fn keep_pace(switchboard: Arc<Switchboard>, clock: Clock, cores
         let on_ticks = in_syncs + Duration::from_nanos(parts.transport.counters().write_nanos.get());
         // With the roles apart, an event waits for several ticks in a row.
         if parts.duty.role == Role::Both && !length.is_zero() {
-            period.crowding = crowding.at(clock.elapsed());
+            period.crowding = crowding.at(clock.elapsed()).busy;
         }
         length = period.at(clock.elapsed(), Spent { on_ticks, in_all: process_cpu_time() });
         parts.transport.set_period(length);

@@ -8,6 +8,7 @@ pub mod docs;
 pub mod failures;
 pub mod finalize;
 pub mod give_up;
+pub mod history;
 pub mod hook;
 pub mod logs;
 pub mod members;

@@ -26,8 +26,14 @@ const REQUESTS: [(&str, &str, &str); 19] = [
     ("POST failures/s~1/retry", "", "operate"),
     ("DELETE failures/s~1", "", "operate"),
 ];
-const ADMIN_ONLY: [&str; 5] =
-    ["GET /v1/cluster", "GET /v1/cluster/traffic", "GET /metrics", "POST /v1/faults", "DELETE /v1/faults"];
+const ADMIN_ONLY: [&str; 6] = [
+    "GET /v1/cluster",
+    "GET /v1/cluster/traffic",
+    "GET /v1/cluster/history",
+    "GET /metrics",
+    "POST /v1/faults",
+    "DELETE /v1/faults",
+];
 const ALL_RIGHTS: &str = "read,write,post,deploy,operate";
 
 #[test]

@@ -218,7 +218,7 @@ async fn the_command_sees_what_a_survivor_waits_for_after_a_restart_just_after_i
     until("all groups to lack a leader", async || {
         Ok(client.call::<Value>(&request(false)).await?["groups"]
             .as_array()
-            .is_some_and(|all| all.len() == 7))
+            .is_some_and(|all| all.len() == 25))
     })
     .await?;
     ensure!(finds_any(true).await?);

@@ -12,9 +12,9 @@ async fn the_status_counts_groups_that_lack_a_copy_against_all_groups() -> Resul
     until("every group to lack a copy", async || {
         let output = Command::new(&cluster.binary).args(["status", "--dir"]).arg(&cluster.dir).output()?;
         said = String::from_utf8(output.stdout)?;
-        Ok(said.contains("7 without three current copies"))
+        Ok(said.contains("25 without three current copies"))
     })
     .await?;
-    ensure!(said.contains("7 groups (6 shards and the control group), 7 without"), "{said}");
+    ensure!(said.contains("25 groups (24 shards and the control group), 25 without"), "{said}");
     Ok(())
 }

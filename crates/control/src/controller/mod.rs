@@ -8,22 +8,26 @@
 mod absences;
 mod finalize;
 mod give_up;
+mod history;
 mod retire;
 
 use tidewell_model::cluster::{
     Answer, CONTROL_GROUP, ClusterId, ClusterStatus, MapChange, NodeInfo, NodeStatus, Question,
 };
+use tidewell_model::cluster_history::RecordKind;
 use tidewell_model::era::Era;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::{ReadError, Scan, Table, Txn};
 use tidewell_model::{BootId, HashMap, Message, Millis, NodeId, mark};
 
 use self::finalize::Builds;
+use self::history::History;
+pub use self::history::OrderCounts;
 use crate::atlas::{self, Atlas, Entry};
 use crate::census::Census;
 use crate::pace::{gap_between_answers, report_interval};
 use crate::planner::{Planner, Policy};
-use crate::protocol::{Letter, NodeReport, ShardReport, Tidings, ToController, ToForeman, ToMember};
+use crate::protocol::{Letter, NodeReport, Order, ShardReport, Tidings, ToController, ToForeman, ToMember};
 use crate::roll::Roll;
 use crate::{COPIES, tree};
 
@@ -53,6 +57,7 @@ pub struct Controller {
     /// Of each node's map, unless that is of a lost history.
     reported_versions: HashMap<NodeId, u64>,
     planner: Planner,
+    history: History,
     plan_at: Millis,
     send_at: Millis,
     confirm_at: Millis,
@@ -71,10 +76,13 @@ impl Controller {
         policy: Policy,
     ) -> Result<Option<Self>, ReadError> {
         let mut rows = Vec::new();
-        txn.scan(Scan { table: Table::Control, start: &[], end: None, reverse: false }, &mut |_, row| {
-            rows.push(atlas::decode::<(u64, Entry)>(row));
-            true
-        })?;
+        txn.scan(
+            Scan { table: Table::Control, start: &[], end: Some(history::LAST), reverse: false },
+            &mut |_, row| {
+                rows.push(atlas::decode::<(u64, Entry)>(row));
+                true
+            },
+        )?;
         let mut atlas = Atlas::default();
         for row in rows {
             let (version, entry) = row.map_err(|error| ReadError(error.to_string()))?;
@@ -98,7 +106,8 @@ impl Controller {
             builds: Builds::default(),
             reported_versions: HashMap::default(),
             atlas,
-            planner: Planner::new(policy),
+            planner: Planner::new(now, policy),
+            history: History::default(),
             plan_at: now,
             send_at: now,
             confirm_at: now,
@@ -156,6 +165,9 @@ impl Controller {
                 tracing::info!(?from, uptime, "got a message of the next version");
                 return self.handle(now, txn, from, ToController::Beat(tidings));
             }
+            ToController::RemarkedBeat(tidings, remarks) => {
+                return self.handle(now, txn, from, ToController::Beat(tidings.with_remarks(remarks)));
+            }
             // Groups that have no leader cannot move their copies.
             ToController::Ask { number, question: Question::Retire(name) }
                 if !self.atlas.is_retired(NodeId::of(&name))
@@ -172,7 +184,7 @@ impl Controller {
                     Question::Status => {
                         // What has been reported since the last round may call for a move.
                         if self.planner.changing() == 0 {
-                            self.give_orders(now);
+                            self.give_orders(now, txn);
                         }
                         Ok(Answer::Status(self.status(now)))
                     }
@@ -183,8 +195,18 @@ impl Controller {
                     | Question::GiveUp { .. } => return None,
                     Question::Retire(name) => self.drain(now, txn, &name),
                     Question::Finalize => self.finalize(now, txn),
+                    Question::History { after, limit } => {
+                        self.store_history(txn);
+                        history::answer(txn, after, limit)
+                    }
                 };
-                ToMember::Answer { number, answer }
+                match answer {
+                    Ok(Answer::Status(status)) if status.nodes.iter().any(|it| !it.cut_links.is_empty()) => {
+                        let cut_links = status.nodes.iter().map(|it| it.cut_links.clone()).collect();
+                        ToMember::Status { number, status, cut_links }
+                    }
+                    answer => ToMember::Answer { number, answer },
+                }
             }
             ToController::GiveUp { shard, range, surveyed_at, heir, lost } => {
                 self.give_up(txn, (shard, range), surveyed_at, heir, lost);
@@ -197,6 +219,7 @@ impl Controller {
                         && self.roll.hear_of_silence(now, node, since)
                     {
                         tracing::info!(node = %info.name, "down: it does not answer a witness");
+                        self.note(now, RecordKind::Down, node);
                     }
                 }
                 let news = self.atlas.answer_to(map_version, map_digest);
@@ -223,18 +246,30 @@ impl Controller {
     pub fn plan(&mut self, now: Millis, txn: &mut dyn Txn) {
         self.plan_at = now + (self.roll.interval / 8).max(200);
         self.roll.interval = report_interval(self.atlas.node_count());
-        self.give_orders(now);
+        self.give_orders(now, txn);
         for (witness, node) in self.roll.assign_witnesses(now, &self.atlas) {
             self.post(self.roll.path_to(witness), ToMember::Check(node, self.roll.stamp(node)));
         }
         self.retire_drained(now, txn);
         self.note_absences(txn);
+        self.store_history(txn);
     }
 
-    fn give_orders(&mut self, now: Millis) {
-        for (leader, group, order) in self.planner.plan(now, &self.atlas, &self.roll) {
-            self.post(self.roll.path_to(leader), ToForeman::Order(group, order));
+    fn give_orders(&mut self, now: Millis, txn: &mut dyn Txn) {
+        for (store, team) in self.planner.observe(now, &self.atlas, &self.roll) {
+            self.store(txn, Entry::Team(store, team));
         }
+        for decision in self.planner.plan(now, &self.atlas, &self.roll) {
+            self.note_order(now, &decision);
+            if let Some(leader) = decision.route.leader {
+                self.post(self.roll.path_to(leader), ToForeman::Order(decision.route.shard, decision.order));
+            }
+        }
+    }
+
+    /// Adds the orders since the last call.
+    pub fn count_orders(&mut self, counts: &mut OrderCounts) {
+        self.history.orders.drain(..).for_each(|order| *counts.entry(order).or_default() += 1);
     }
 
     /// The first report brings the id that was proposed at the founding. Without one, its boot id is random enough.
@@ -271,7 +306,7 @@ impl Controller {
             map_version,
             build,
             cluster_version,
-            mut activity,
+            activity,
         } = report;
         let node = info.id();
         let path = [vec![node], relays].concat();
@@ -293,11 +328,17 @@ impl Controller {
         } else if self.roll.has_later_start(now, node, stamp, &activity) {
             return tracing::debug!(node = %info.name, "ignored a report from a start that was replaced");
         }
+        // A founder is on the map from the start.
+        let is_new = self.atlas.node(node).is_none() || map_version == atlas::GENESIS_VERSION;
         if self.atlas.node(node) != Some(&info) {
             self.store(txn, Entry::Node { info, draining: self.atlas.is_draining(node) });
         }
         self.end_absence(txn, node);
-        for report in std::mem::take(&mut activity.led) {
+        self.note_report(now, node, is_first.then_some((stamp.boot, is_new)), &activity);
+        if activity.remarks.wall > 0 && activity.led.iter().any(|it| it.route.shard == CONTROL_GROUP) {
+            self.history.set_clock(now, activity.remarks.wall);
+        }
+        for report in activity.led.iter().cloned() {
             self.hear_of_group(now, txn, &path, report);
         }
         if is_first {
@@ -314,10 +355,13 @@ impl Controller {
         let (mut route, mapped) = (report.route.clone(), self.atlas.route(report.route.shard));
         let is_outdated = mapped.is_some_and(|it| (it.generation, it.term) > (route.generation, route.term));
         let is_news = mapped.is_none_or(|it| (it.generation, it.leader) != (route.generation, route.leader));
+        let is_unordered = self.planner.order_for(route.shard).is_none_or(|it| matches!(it, Order::Split(_)));
+        let ousted = mapped.filter(|it| is_unordered && it.leader != route.leader).and_then(|it| it.leader);
         if is_outdated || !self.planner.hear(now, report, mapped.is_none()) {
             mark!("a former leader reports its group");
             return;
         }
+        ousted.into_iter().for_each(|old| self.note_leader(now, route.shard, old, &route));
         if let Some(order) = self.planner.order_for(route.shard) {
             self.post(path.to_vec(), ToForeman::Order(route.shard, order.clone()));
         }
@@ -377,6 +421,7 @@ impl Controller {
                 leads: activity.and(leads.get(&info.id())).copied().unwrap_or(0),
                 spaces: activity.map_or(0, |activity| activity.spaces),
                 secrets: activity.map(|activity| activity.secrets.clone()).unwrap_or_default(),
+                cut_links: activity.map(|activity| activity.remarks.cut_links.clone()).unwrap_or_default(),
             }
         };
         let is_whole = |group| self.planner.sound_copies(now, &self.atlas, &self.roll, group) >= COPIES;

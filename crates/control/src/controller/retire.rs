@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidewell_model::cluster::{Answer, NodeInfo, Role};
+use tidewell_model::cluster_history::RecordKind;
 use tidewell_model::storage::Txn;
 use tidewell_model::{ApiError, ErrorCode, Millis, Name, NodeId};
 
@@ -94,6 +95,7 @@ impl Controller {
             (Role::Executor, None) => self.roll.is_complete(now),
         };
         for node in draining.into_iter().filter(is_empty).map(NodeInfo::id).collect::<Vec<_>>() {
+            self.note(now, RecordKind::Retired, node);
             self.roll.forget(node);
             self.builds.forget(node);
             self.reported_versions.remove(&node);

@@ -43,7 +43,7 @@ pub(super) struct Fencing {
     /// A store has lacked one of this executor's fences since it last heard which of them stand.
     has_doubt: bool,
     seek_at: Millis,
-    wall: UnixMs,
+    pub wall: UnixMs,
 }
 
 impl Member {
@@ -93,7 +93,7 @@ impl Member {
         self.shown_badge = self.badge();
     }
 
-    /// For the fences that it makes.
+    /// For the fences that it makes, and the cluster's history.
     pub fn note_wall_time(&mut self, wall: UnixMs) {
         self.fencing.wall = wall;
     }

@@ -95,8 +95,11 @@ impl Member {
         check_machines(&stores_among(seeds))?;
         let id = ClusterId::of_a_new_cluster(self.rng.random());
         tracing::info!(%id, "founding a cluster");
-        let mut map = genesis::lay_out(&stores_among(seeds), Some(id));
-        if let Some(entry) = Entry::founded_at(seeds.iter().map(|seed| seed.versions.newest).min()) {
+        let (stores, version) = (stores_among(seeds), seeds.iter().map(|seed| seed.versions.newest).min());
+        let machines = BTreeSet::from_iter(stores.iter().map(|it| &it.machine)).len();
+        let shards = genesis::shards_per_store(self.shards_per_store, version.unwrap_or_default(), machines);
+        let mut map = genesis::lay_out_with(&stores, Some(id), shards);
+        if let Some(entry) = Entry::founded_at(version) {
             map.insert(GENESIS_VERSION, entry);
         }
         self.learn(map.news_for(0));

@@ -19,6 +19,7 @@ use std::collections::BTreeMap;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidewell_model::cluster::{Answer, ClusterId, MapChange, NodeInfo, Question};
+use tidewell_model::version::SIXTH;
 use tidewell_model::{ApiError, BootId, ErrorCode, Message, Millis, NodeId};
 
 use self::fencing::Fencing;
@@ -104,6 +105,8 @@ pub struct Member {
     excused: BTreeMap<NodeId, Millis>,
     leaving: Option<Leaving>,
     actions: Vec<MemberAction>,
+    /// For a cluster that it founds.
+    pub shards_per_store: usize,
 }
 
 impl Member {
@@ -142,6 +145,7 @@ impl Member {
             excused: BTreeMap::new(),
             leaving: None,
             actions: Vec::new(),
+            shards_per_store: crate::Policy::default().shards_per_store,
         };
         member.fencing.has_past = holds_copies || member.has_map();
         // A founder has copies that no controller gave it.
@@ -178,6 +182,12 @@ impl Member {
         } else if let Question::GiveUp { shards, lost, accepts_loss } = &question {
             let remedy = Remedy::GiveUp(shards.iter().copied().collect());
             self.survey(Salvage::new(now, number, lost, remedy, *accepts_loss));
+        } else if matches!(question, Question::History { .. }) && self.atlas.cluster_version() < SIXTH {
+            let message = "the cluster keeps a history only once its upgrade has ended: run `tidewell cluster finalize`";
+            self.actions.push(MemberAction::Answer {
+                number,
+                answer: Err(ApiError::new(ErrorCode::BadRequest, message)),
+            });
         } else if self.is_beat_unanswered() {
             // Any of them may know what the group is waiting for.
             for member in self.atlas.control().to_vec() {
@@ -213,7 +223,22 @@ impl Member {
         self.excused.remove(&from);
         self.note_sender(now, from);
         self.greetings.unanswered.remove(&from);
+        self.handle(now, from, message);
+    }
+
+    fn handle(&mut self, now: Millis, from: NodeId, message: ToMember) {
         match message {
+            ToMember::RemarkedBeat { stamp, stays, tidings, remarks } => {
+                self.handle(
+                    now,
+                    from,
+                    ToMember::Beat { stamp, stays, tidings: tidings.with_remarks(remarks) },
+                );
+            }
+            ToMember::Status { number, mut status, cut_links } => {
+                status.nodes.iter_mut().zip(cut_links).for_each(|(node, links)| node.cut_links = links);
+                self.actions.push(MemberAction::Answer { number, answer: Ok(Answer::Status(status)) });
+            }
             ToMember::Leaving { version } => self.see_off(from, version),
             ToMember::Farewell => self.leave(from),
             ToMember::Hello(role) => self.welcome(from, role),

@@ -6,11 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::Rng;
+use tidewell_model::version::SIXTH;
 use tidewell_model::{Millis, NodeId, ShardId, mark};
 
 use super::Member;
 use crate::pace::{BEAT, report_interval};
-use crate::protocol::{Activity, NodeReport, ShardReport, Stamp, Tidings, ToController, ToMember};
+use crate::protocol::{Activity, Appetite, NodeReport, Remarks, ShardReport, Stamp, Tidings, ToMember};
 use crate::tree;
 
 /// Waits for an answer double this many times.
@@ -45,6 +46,7 @@ pub(super) struct Uplink {
     early_at: Millis,
     report_at: Millis,
     reported: Vec<Gist>,
+    was_overloaded: bool,
     beats: u64,
     pub reports: BTreeMap<NodeId, NodeReport>,
     pub silent: BTreeMap<NodeId, Option<Stamp>>,
@@ -81,13 +83,15 @@ impl Member {
             let (stamp, map_version) = (self.next_stamp(), self.atlas.version());
             let reports = vec![self.own_report(stamp, activity.clone())];
             let tidings = Tidings { map_version, map_digest: None, reports, silent: Vec::new() };
-            self.send(witness, ToMember::Beat { stamp, stays: self.uplink.relay == Some(witness), tidings });
+            self.send(witness, tidings.for_member(stamp, self.uplink.relay == Some(witness)));
         }
         self.uplink.early_at = now + self.patience();
         let gists = Vec::from_iter(activity.led.iter().filter(|led| self.is_urgent(led)).map(gist));
-        let is_urgent = gists.iter().any(|gist| !self.uplink.reported.contains(gist));
+        let is_overloaded = activity.appetite() == Appetite::Overloaded;
+        let is_urgent = gists.iter().any(|gist| !self.uplink.reported.contains(gist))
+            || is_overloaded != self.uplink.was_overloaded;
         if now >= self.uplink.beat_at || may_be_early && is_urgent {
-            self.uplink.reported = gists;
+            (self.uplink.reported, self.uplink.was_overloaded) = (gists, is_overloaded);
             self.beat(now, activity, is_urgent);
         }
     }
@@ -121,14 +125,15 @@ impl Member {
             silent: std::mem::take(&mut self.uplink.silent).into_iter().collect(),
         };
         if let Some(relay) = relay {
-            self.send(relay, ToMember::Beat { stamp, stays: true, tidings });
+            self.send(relay, tidings.for_member(stamp, true));
         } else if let Some(controller) = self.controller {
             self.uplink.unanswered = self.uplink.unanswered.saturating_add(1);
             #[cfg(feature = "next")]
             if self.atlas.cluster_version() >= crate::VERSIONS.newest {
-                return self.send(controller, ToController::TimedBeat { uptime: now, tidings });
+                return self
+                    .send(controller, crate::protocol::ToController::TimedBeat { uptime: now, tidings });
             }
-            self.send(controller, ToController::Beat(tidings));
+            self.send(controller, tidings.for_controller());
         }
     }
 
@@ -157,7 +162,11 @@ impl Member {
         Stamp { boot: self.boot, beat: self.uplink.beats }
     }
 
-    fn own_report(&self, stamp: Stamp, activity: Activity) -> NodeReport {
+    fn own_report(&self, stamp: Stamp, mut activity: Activity) -> NodeReport {
+        activity.remarks = match self.atlas.cluster_version() >= SIXTH {
+            true => Remarks { wall: self.fencing.wall, ..activity.remarks },
+            false => Remarks::default(),
+        };
         NodeReport {
             info: self.info.clone(),
             stamp,

@@ -1,50 +1,60 @@
-//! Decides which groups to repair, split and move.
+//! Decides which groups to repair, split and move. Work moves only for harm or a lasting cause: see `docs/placement.md`.
 //!
-//! Each round starts from the map and the latest reports, counts every plan as done, and gives at most
+//! Each `round` starts from the map and the latest reports, counts every plan as done, and gives at most
 //! one order to each group that has none. So a new controller needs no memory, and no two orders aim at
-//! the same gap. Each store has a budget for the moves that it takes part in, which bounds the work that
-//! any event can set off. A shard in use is slow for a moment after any change, so those also take turns across the fleet.
+//! the same gap. Stores take turns, which bounds the work that any event can set off.
 
-mod cpus;
-mod decide;
-mod filling;
+mod condition;
 mod fleet;
+mod layout;
+mod load;
 mod policy;
-mod relief;
+mod repair;
+mod round;
+mod subject;
 mod teams;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewell_model::cluster::CONTROL_GROUP;
-use tidewell_model::{Millis, NodeId, ShardId, mark};
+use tidewell_model::cluster_history::Reason;
+use tidewell_model::routing::Route;
+use tidewell_model::{HashMap, Millis, NodeId, ShardId, mark};
 
-use self::cpus::Cpus;
-use self::decide::Subject;
-use self::filling::Filling;
+use self::condition::Condition;
 use self::fleet::Fleet;
+use self::layout::Layout;
 pub use self::policy::Policy;
-use self::teams::{Census, Teams};
-use crate::COPIES;
+use self::round::Round;
+pub(crate) use self::subject::without;
+use self::subject::{Subject, Wish};
+pub(crate) use self::teams::{LEAST_STORES, TeamId};
 use crate::atlas::Atlas;
-use crate::pace::{BEAT, SMALL_CLUSTER};
 use crate::protocol::{Order, ShardReport};
 use crate::roll::Roll;
+use crate::{COPIES, genesis};
 
-/// Loads are averaged over about this long, so that a burst moves nothing.
-const SMOOTHING: Millis = 15_000;
+/// Loads and busy shares are averaged over about this long.
+const SMOOTHING: Millis = 2_000;
 /// An order is given up after this long, plus the time to copy the group slowly.
 const PATIENCE: Millis = 30_000;
-const SLOW_BYTES_PER_MS: u64 = 2_000;
+const SLOW_BYTES_PER_MS: u64 = 500;
+/// A store gets the room of a deleted copy back at about this pace.
+const FREED_BYTES_PER_MS: u64 = 50_000;
 /// A new leader knows within this long which of its followers keep up.
 const FIRST_BEATS: Millis = 1_000;
-/// A shard keeps its turn for this long after a change, while its caches fill.
-const WARMING: Millis = 3_000;
+/// A new leader keeps its turn for this long, while its caches fill and until its reports show what that costs.
+const SETTLING: Millis = 1_000;
+/// A store that wants no more for longer than this is not just settling.
+const SETTLING_AT_WORST: Millis = 10_000;
+/// Stores that are started together are heard of within this long of each other.
+const GATHERING: Millis = 1_000;
 
 #[derive(Debug)]
 struct Plan {
     order: Order,
-    /// The members that the order adds.
-    newcomers: Vec<NodeId>,
+    reason: Reason,
+    /// The group when the order was given.
+    before: Route,
     deadline: Millis,
 }
 
@@ -53,28 +63,27 @@ struct Group {
     report: ShardReport,
     heard_at: Millis,
     load: f64,
-    /// Over as short a time as machines' busy shares are.
-    recent_load: f64,
-    warms_until: Millis,
-    /// For how much longer it has lately had a copy that was behind than none.
-    short_for: Millis,
     plan: Option<Plan>,
+    settles_at: Millis,
     rests_until: Millis,
+    /// It has been moved to relieve a store, and may be the cause. Each such move in a row doubles how long it then stays.
+    stays_until: Millis,
+    reliefs: u32,
     /// Who was caught up under the previous leader, and when the present one was first heard.
     inherited: (Vec<NodeId>, Millis),
 }
 
 impl Group {
-    fn new(now: Millis, report: ShardReport, [load, recent_load]: [f64; 2]) -> Self {
+    fn new(now: Millis, report: ShardReport) -> Self {
         Self {
+            load: report.load as f64,
             report,
             heard_at: now,
-            load,
-            recent_load,
-            warms_until: 0,
-            short_for: 0,
             plan: None,
+            settles_at: 0,
             rests_until: 0,
+            stays_until: 0,
+            reliefs: 0,
             inherited: (Vec::new(), now),
         }
     }
@@ -84,14 +93,30 @@ impl Group {
         self.heard_at < self.inherited.1 + FIRST_BEATS
             && self.report.caught_up.len() < self.report.route.replicas.len()
     }
+
+    fn note_change(&mut self, now: Millis, policy: &Policy) {
+        (self.rests_until, self.settles_at) = (now + policy.rest, now + SETTLING.min(policy.rest));
+    }
+}
+
+/// A new order, with its group as it is.
+#[derive(Debug)]
+pub(crate) struct Decision {
+    pub route: Route,
+    pub order: Order,
+    pub reason: Reason,
 }
 
 #[derive(Debug)]
 pub(crate) struct Planner {
     policy: Policy,
     groups: BTreeMap<ShardId, Group>,
-    cpus: Cpus,
-    filling: Filling,
+    conditions: HashMap<NodeId, Condition>,
+    observed_at: Millis,
+    /// Until then further new stores may follow the last.
+    gathers_until: Millis,
+    /// When each store that has given up a shard for room will know whether that was enough.
+    sheds_until: BTreeMap<NodeId, Millis>,
     outage_since: Option<Millis>,
     /// One that comes back before this is the same outage, so stores that come and go cannot put off repairs for ever.
     outage_until: Millis,
@@ -107,12 +132,14 @@ fn count_machines<'a>(atlas: &Atlas, nodes: impl Iterator<Item = &'a NodeId>) ->
 }
 
 impl Planner {
-    pub fn new(policy: Policy) -> Self {
+    pub fn new(now: Millis, policy: Policy) -> Self {
         Self {
             policy,
             groups: BTreeMap::new(),
-            cpus: Cpus::default(),
-            filling: Filling::default(),
+            conditions: HashMap::default(),
+            observed_at: now,
+            gathers_until: 0,
+            sheds_until: BTreeMap::new(),
             outage_since: None,
             outage_until: 0,
             waits_for_lost_until: 0,
@@ -124,36 +151,37 @@ impl Planner {
     pub fn hear(&mut self, now: Millis, report: ShardReport, is_newborn: bool) -> bool {
         let id = report.route.shard;
         let Some(group) = self.groups.get_mut(&id) else {
-            // Until it has measured its own load, it is taken to have that of the other half.
-            let sibling = self.groups.values().filter(|_| is_newborn && report.spaces > 0);
-            let first = |it: &&Group| it.report.route.range.first;
-            let sibling = sibling.filter(|it| first(it) < report.route.range.first).max_by_key(first);
-            let loads = sibling.map_or([0.0; 2], |it| [it.load, it.recent_load]);
-            let loads = loads.map(|load| load.max(report.load as f64));
-            self.groups.insert(id, Group::new(now, report, loads));
+            let mut group = Group::new(now, report);
+            if is_newborn && group.report.spaces > 0 {
+                // Until it has measured its own load, it is taken to have that of the other half.
+                let first = |it: &&Group| it.report.route.range.first;
+                let sibling = self.groups.values().filter(|it| first(it) < first(&&group)).max_by_key(first);
+                group.load = group.load.max(sibling.map_or(0.0, |it| it.load));
+                group.note_change(now, &self.policy);
+            }
+            self.groups.insert(id, group);
             return true;
         };
         let (old, new) = (&group.report.route, &report.route);
         if (old.generation, old.term) > (new.generation, new.term) {
             return false;
         }
-        if old.term != new.term {
+        let has_new_leader = old.term != new.term;
+        if has_new_leader {
             group.inherited = (group.report.caught_up.clone(), now);
         }
-        group.short_for = match report.caught_up.len() < new.replicas.len() {
-            true => (group.short_for + now - group.heard_at).min(2 * self.policy.replace_after),
-            false => group.short_for.saturating_sub(now - group.heard_at),
-        };
         if old.range != new.range {
             group.load /= 2.0;
-            group.recent_load /= 2.0;
         }
-        for (load, time) in [(&mut group.load, SMOOTHING), (&mut group.recent_load, cpus::SMOOTHING)] {
-            *load = smoothed(*load, report.load as f64, now - group.heard_at, time);
+        group.load = smoothed(group.load, report.load as f64, now - group.heard_at);
+        let done = group.plan.take_if(|plan| plan.order.is_fulfilled(new));
+        if has_new_leader || done.as_ref().is_some_and(|plan| !matches!(plan.order, Order::Place { .. })) {
+            group.note_change(now, &self.policy);
         }
-        if group.plan.take_if(|plan| plan.order.is_fulfilled(new)).is_some() || old.term != new.term {
-            (group.rests_until, group.warms_until) =
-                (now + self.policy.rest, now + WARMING.min(self.policy.rest));
+        if let Some(Plan { before, .. }) = done.filter(|plan| plan.reason == Reason::Disk) {
+            let until = now + SETTLING + report.bytes / FREED_BYTES_PER_MS;
+            self.sheds_until
+                .extend(without(&before.replicas, &new.replicas).into_iter().map(|it| (it, until)));
         }
         (group.report, group.heard_at) = (report, now);
         true
@@ -200,19 +228,89 @@ impl Planner {
         self.changing
     }
 
-    /// One round. Gives the new orders, each with the leader to send it to.
-    pub fn plan(&mut self, now: Millis, atlas: &Atlas, roll: &Roll) -> Vec<(NodeId, ShardId, Order)> {
-        let mut fleet = Fleet::new(now, atlas, roll);
-        if !fleet.is_all_up() && !roll.is_complete(now) {
-            return Vec::new();
-        }
-        self.drop_hopeless_plans(now, &fleet);
-        // In a rolling restart, the next store stops as soon as one is back, and hands its shards to that one.
-        for Group { report, rests_until, .. } in self.groups.values_mut() {
-            if report.route.replicas.iter().any(|&node| fleet.is_stopping(node)) {
-                *rests_until = now + self.policy.rest;
+    /// Begins a round. Gives the stores that are to be put into teams, which the map must have before [`Self::plan`].
+    pub fn observe(&mut self, now: Millis, atlas: &Atlas, roll: &Roll) -> Vec<(NodeId, TeamId)> {
+        let elapsed = now - std::mem::replace(&mut self.observed_at, now);
+        self.conditions.retain(|&node, _| atlas.node(node).is_some());
+        self.sheds_until.retain(|_, until| now < *until);
+        let mut has_no_team = false;
+        for store in atlas.stores() {
+            let Some((activity, stamp)) = roll.activity(now, store).zip(roll.stamp(store)) else { continue };
+            if !self.conditions.contains_key(&store) && activity.copies == 0 {
+                self.gathers_until = now + GATHERING;
             }
+            self.conditions.entry(store).or_default().observe(elapsed, stamp.boot, activity, &self.policy);
+            has_no_team |= atlas.team(store).is_none() && atlas.node_count() >= LEAST_STORES;
         }
+        let may_seat = has_no_team && now >= self.gathers_until && now >= self.waits_for_lost_until;
+        let fleet = may_seat.then(|| self.tally(now, atlas, roll)).flatten();
+        fleet.filter(|it| !it.has_outage()).map(|fleet| teams::seat(&fleet, atlas)).unwrap_or_default()
+    }
+
+    /// Puts every group on the fleet's scales. `None` until it is known which stores are up.
+    fn tally(&self, now: Millis, atlas: &Atlas, roll: &Roll) -> Option<Fleet> {
+        let mut fleet = Fleet::new(now, atlas, roll, &self.conditions);
+        self.groups.values().for_each(|group| Subject::new(group).weigh_in(now, &mut fleet));
+        // A store whose groups have no leader, or one that is not heard, must not look empty.
+        for route in atlas.routes().filter(|it| !self.groups.contains_key(&it.shard)) {
+            Subject::new(&Group::new(now, ShardReport::new(route.clone()))).weigh_in(now, &mut fleet);
+        }
+        fleet.close_tally();
+        (roll.is_complete(now) || fleet.all().all(|it| it.is_up)).then_some(fleet)
+    }
+
+    /// The rest of the round.
+    pub fn plan(&mut self, now: Millis, atlas: &Atlas, roll: &Roll) -> Vec<Decision> {
+        let Some(fleet) = self.tally(now, atlas, roll) else { return Vec::new() };
+        let called_off = self.review_plans(now, &fleet);
+        let (sits_out, waits_for_lost) = self.weigh_outage(now, &fleet);
+        // A store whose groups have not reported yet seems to lead none. After an outage they must first elect leaders.
+        let is_tally_whole = roll.is_complete(now) && !waits_for_lost
+            || atlas.routes().all(|it| self.groups.contains_key(&it.shard));
+        let is_seated = now >= self.gathers_until && fleet.open().all(|it| it.team.is_some());
+        for store in fleet.open().filter(|it| is_tally_whole && layout::is_short(&fleet, it)) {
+            self.conditions.entry(store.id).or_default().is_filling = true;
+        }
+        let shards_per_store = genesis::shards_per_store(
+            self.policy.shards_per_store,
+            atlas.cluster_version(),
+            fleet.machines(),
+        );
+        let layout = Layout::new(&fleet, shards_per_store, self.policy.split_bytes);
+
+        let plans = || self.groups.values().filter_map(|it| it.plan.as_ref());
+        let giving = plans().filter(|it| it.reason == Reason::Waiting).filter_map(|it| it.before.leader);
+        let leavers = |plan: &Plan| without(&plan.before.replicas, plan.order.members().unwrap_or_default());
+        let shedding = plans().filter(|it| it.reason == Reason::Disk).flat_map(leavers);
+        let free = self.groups.values().filter(|it| it.plan.is_none() && roll.is_recent(now, it.heard_at));
+        let subjects = free.map(Subject::new).collect();
+        let mut round = Round {
+            now,
+            policy: &self.policy,
+            fleet,
+            subjects,
+            orders: called_off,
+            waiting: BTreeSet::new(),
+        };
+        round.repair(waits_for_lost);
+        if !sits_out {
+            round.make_room(&shedding.chain(self.sheds_until.keys().copied()).collect());
+            round.relieve(&giving.collect(), self.groups.len() as u64);
+            round.shape(&layout, is_tally_whole && is_seated);
+        }
+        let Round { orders, waiting, .. } = round;
+        let waiting = waiting.iter().filter(|it| !orders.contains_key(it)).count();
+        let decisions = orders.into_iter().filter_map(|(id, wish)| self.adopt(now, id, wish)).collect();
+        let planned = self.groups.values().filter(|group| group.plan.is_some()).count();
+        self.changing = (waiting + planned).max(usize::from(!is_seated && !sits_out));
+        if self.changing == 0 && self.groups.values().all(|it| now >= it.rests_until) {
+            self.conditions.values_mut().for_each(|it| it.is_filling = false);
+        }
+        decisions
+    }
+
+    /// Whether the planner sits out an outage, and whether it still waits for the copies that are said to be lost.
+    fn weigh_outage(&mut self, now: Millis, fleet: &Fleet) -> (bool, bool) {
         let has_outage = fleet.has_outage();
         if has_outage {
             self.outage_until = now + self.policy.replace_after;
@@ -224,119 +322,71 @@ impl Planner {
             mark!("the planner sits out an outage");
             self.waits_for_lost_until = now + self.policy.replace_after;
         }
-        let waits_for_lost = sits_out || !has_outage && now < self.waits_for_lost_until;
-        let loads = self.groups.values().map(|it| (&it.report.route, it.report.load));
-        self.cpus.read(now, fleet.busy_shares(), loads);
-        fleet.cpus = self.cpus.clone();
-        let (subjects, census) = tally(&self.groups, now, atlas, roll, &mut fleet);
-        fleet.close_tally();
-        let mut teams = Teams::new(&fleet, census);
+        (sits_out, sits_out || !has_outage && now < self.waits_for_lost_until)
+    }
 
-        let (mut orders, mut waiting) = (BTreeMap::new(), 0);
-        for subject in &subjects {
-            if let Some(order) = subject.repair(&fleet, waits_for_lost) {
-                mark!("a group is repaired");
-                subject.book(&mut fleet, &mut teams, &order);
-                orders.insert(subject.id(), order);
+    /// Drops the plans that are hopeless. Gives the orders that call off those that have become needless.
+    fn review_plans(&mut self, now: Millis, fleet: &Fleet) -> BTreeMap<ShardId, Wish> {
+        let is_stopping = |&node: &NodeId| {
+            let store = fleet.store(node);
+            store.is_up && !store.is_draining && !store.is_staying
+        };
+        let mut called_off = BTreeMap::new();
+        for (&id, Group { plan, report, rests_until, .. }) in &mut self.groups {
+            // In a rolling restart, the next store stops as soon as one is back, and hands its shards to that one.
+            if report.route.replicas.iter().any(is_stopping) {
+                *rests_until = now + self.policy.rest;
             }
-        }
-        // A store whose groups have not reported yet seems to have no load. After an outage they must first elect leaders.
-        let is_tally_whole = roll.is_complete(now) && !waits_for_lost
-            || atlas.routes().all(|it| self.groups.contains_key(&it.shard));
-        if is_tally_whole && !sits_out {
-            self.filling.update(&fleet);
-            fleet.filling.clone_from(&self.filling);
-            let free =
-                subjects.iter().filter(|it| !orders.contains_key(&it.id()) && it.may_start(now, &fleet));
-            let reliefs = relief::relieve(free.collect(), &mut fleet, &mut teams, &self.policy);
-            orders.extend(reliefs);
-            self.filling.clone_from(&fleet.filling);
-        }
-        for subject in subjects.iter().filter(|_| !sits_out) {
-            if orders.contains_key(&subject.id()) {
+            let Some(Plan { order, reason, before, deadline }) = plan else { continue };
+            let is_back = |node: &NodeId| report.caught_up.contains(node) && fleet.store(*node).is_open;
+            let is_repair = matches!(reason, Reason::Loss | Reason::Stuck) && before.replicas.len() == COPIES;
+            if is_repair
+                && before.replicas.iter().all(is_back)
+                && let Some(leader) = report.route.leader.filter(|it| before.replicas.contains(it))
+            {
+                mark!("a repair is called off");
+                called_off
+                    .insert(id, (Order::Place { members: before.replicas.clone(), leader }, Reason::Return));
                 continue;
             }
-            match subject.improvement(&fleet, &teams, &self.policy) {
-                Some(order) if is_tally_whole && subject.may_start(now, &fleet) => {
-                    subject.book(&mut fleet, &mut teams, &order);
-                    orders.insert(subject.id(), order);
-                }
-                wish => waiting += usize::from(wish.is_some() || self.groups[&subject.id()].is_unsure()),
+            let is_gone = |node: &NodeId| report.lost.contains(node) || !fleet.store(*node).is_up;
+            let is_hopeless = match order {
+                Order::Split(_) => false,
+                Order::Lead(to) => is_gone(to) || is_stopping(to),
+                Order::Place { members, .. } => members.iter().any(is_gone),
+            };
+            if is_hopeless || now >= *deadline {
+                mark!("a plan is given up");
+                *plan = None;
             }
         }
-        let orders = orders.into_iter().filter_map(|(id, order)| self.adopt(now, id, order)).collect();
-        self.changing = waiting + self.groups.values().filter(|group| group.plan.is_some()).count();
-        orders
+        called_off
     }
 
-    fn drop_hopeless_plans(&mut self, now: Millis, fleet: &Fleet) {
-        for Group { plan, report, .. } in self.groups.values_mut() {
-            let hopeless = plan.take_if(|plan| {
-                let needed = match &plan.order {
-                    Order::Split(_) => &[][..],
-                    Order::Lead(leader) if fleet.is_wary(*leader) || fleet.is_stopping(*leader) => {
-                        return true;
-                    }
-                    Order::Lead(leader) => std::slice::from_ref(leader),
-                    Order::Place { members, .. } => members,
-                };
-                now >= plan.deadline || needed.iter().any(|it| report.lost.contains(it) || !fleet.is_up(*it))
-            });
-            hopeless.inspect(|_| mark!("a plan is given up"));
-        }
-    }
-
-    fn adopt(&mut self, now: Millis, id: ShardId, order: Order) -> Option<(NodeId, ShardId, Order)> {
-        let Group { report, plan, .. } = self.groups.get_mut(&id)?;
-        report.has_order = true;
-        tracing::debug!(group = id, ?order, "ordering");
-        let (newcomers, bytes) = match &order {
-            Order::Place { members, .. } => (decide::without(members, &report.route.replicas), report.bytes),
-            Order::Split(_) | Order::Lead(_) => (Vec::new(), 0),
+    fn adopt(&mut self, now: Millis, id: ShardId, (order, reason): Wish) -> Option<Decision> {
+        let group = self.groups.get_mut(&id)?;
+        let route = group.report.route.clone();
+        let givers = match reason {
+            Reason::Stuck => group.report.lost.clone(),
+            _ => Vec::from_iter(route.leader),
         };
-        *plan = Some(Plan {
-            order: order.clone(),
-            newcomers,
-            deadline: now + PATIENCE + bytes / SLOW_BYTES_PER_MS,
-        });
-        Some((report.route.leader?, id, order))
+        givers
+            .into_iter()
+            .for_each(|it| self.conditions.entry(it).or_default().give_up(now, reason, &self.policy));
+        if reason == Reason::Waiting {
+            let is_relapse = now < group.stays_until + self.policy.respite();
+            group.reliefs = if is_relapse { (group.reliefs + 1).min(6) } else { 1 };
+            group.stays_until = now + (self.policy.rest << group.reliefs);
+        }
+        let bytes = order.members().map_or(0, |_| group.report.bytes);
+        let deadline = now + PATIENCE + bytes / SLOW_BYTES_PER_MS;
+        group.plan = Some(Plan { order: order.clone(), reason, before: route.clone(), deadline });
+        group.report.has_order = true;
+        Some(Decision { route, order, reason })
     }
 }
 
-/// An average over about `time`, given a new value after `elapsed`.
-fn smoothed(old: f64, new: f64, elapsed: Millis, time: Millis) -> f64 {
-    old + (new - old) * (elapsed as f64 / time as f64).min(1.0)
-}
-
-/// Puts every group on the fleet's scales, and returns those that are free for an order.
-fn tally<'a>(
-    groups: &'a BTreeMap<ShardId, Group>,
-    now: Millis,
-    atlas: &Atlas,
-    roll: &Roll,
-    fleet: &mut Fleet,
-) -> (Vec<Subject<'a>>, Census) {
-    let (mut free, mut census) = (Vec::new(), Census::default());
-    for group in groups.values() {
-        let is_control = group.report.route.shard == CONTROL_GROUP;
-        let beats = atlas.node_count().min(SMALL_CLUSTER) as u64 * 1_000 / BEAT;
-        // Beats come one by one, and cost more than requests that share a batch.
-        let load = if is_control { 4 * beats } else { group.load as u64 };
-        let subject = Subject::new(group, load, fleet);
-        if group.plan.is_some() || now < group.warms_until {
-            subject.take_turn(fleet);
-        }
-        subject.weigh_in(fleet, &mut census, group.plan.as_ref());
-        if group.plan.is_none() && roll.is_recent(now, group.heard_at) {
-            free.push(subject);
-        }
-    }
-    // A store whose groups have no leader, or one that is not heard, must not look empty.
-    for route in atlas.routes().filter(|it| !groups.contains_key(&it.shard)) {
-        let group = Group::new(now, ShardReport::new(route.clone()), [0.0; 2]);
-        Subject::new(&group, 0, fleet).weigh_in(fleet, &mut census, None);
-    }
-    // Quiet shards are the cheapest to move.
-    free.sort_by_key(Subject::load);
-    (free, census)
+/// An average over about [`SMOOTHING`], given a new value after `elapsed`.
+fn smoothed(old: f64, new: f64, elapsed: Millis) -> f64 {
+    old + (new - old) * (elapsed as f64 / SMOOTHING as f64).min(1.0)
 }

@@ -1,168 +1,120 @@
-//! Teams: three stores that hold the same shards.
+//! Teams: three to five stores that hold shards among themselves. The map says which team each store is in.
 //!
-//! A store whose shards all have the same members talks to two others, so its shards share packets, syncs
-//! and heartbeats. Two failures also meet in one shard far more rarely.
-//!
-//! Teams are not stored. Each round reads them off the placement: the member sets with the most shards win,
-//! and the stores that are left form new ones. A move into a team strengthens it, so the next round, or the next
-//! controller, finds the same. Stores that fit no team are loners, and take single copies from all.
-//!
-//! The two survivors of a loss wait for a third that is short of copies, so nothing is copied a second time
-//! until a new store has to be filled anyway.
+//! A store then talks to few others, so its shards share packets, syncs and heartbeats. Two failures also meet in one
+//! shard far more rarely. Teams change only when a store joins, and never for a loss.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use tidewell_model::{HashMap, NodeId};
+use tidewell_model::NodeId;
 
-use super::fleet::{Fleet, Scale};
+use super::fleet::{Fleet, Scale, Store};
 use crate::COPIES;
+use crate::atlas::Atlas;
 
-/// In a smaller cluster a store has few peers anyway, and repairs are faster with all of them.
-const LEAST_STORES: u64 = 9;
+pub(crate) type TeamId = u64;
 
-/// So many loners can take copies from the teams in one round.
-const LONERS_SERVED: usize = 8;
+/// A smaller cluster is one team.
+pub(crate) const LEAST_STORES: usize = 2 * COPIES;
 
-pub(super) type Team = [NodeId; COPIES];
+type Teams<'a> = BTreeMap<TeamId, Vec<&'a Store>>;
 
-/// How many shards each set of members has, and each store, or will have once they have split.
-#[derive(Debug, Default)]
-pub(super) struct Census {
-    sets: BTreeMap<Team, u64>,
-    held: HashMap<NodeId, u64>,
-}
-
-impl Census {
-    pub fn count(&mut self, members: &[NodeId], shards: u64) {
-        if let Ok(mut team) = Team::try_from(members) {
-            team.sort_unstable();
-            *self.sets.entry(team).or_default() += shards;
-            team.into_iter().for_each(|node| *self.held.entry(node).or_default() += shards);
+/// Finds a team for each open store that has none. Gives the stores whose team is new to them.
+pub(super) fn seat(fleet: &Fleet, atlas: &Atlas) -> Vec<(NodeId, TeamId)> {
+    let (mut teams, mut free) = (Teams::new(), Vec::new());
+    for store in fleet.open() {
+        store.team.map_or(&mut free, |team| teams.entry(team).or_default()).push(store);
+    }
+    if free.is_empty() {
+        return Vec::new();
+    }
+    let mut ids = fleet.all().filter_map(|it| it.team).max().map_or(0, |last| last + 1)..;
+    let sets = member_sets(atlas);
+    // Stores that hold shards together stay together.
+    for set in &sets {
+        let members = fleet.stores(set);
+        if set.iter().all(|&node| free.iter().any(|it| it.id == node)) && fleet.is_spread(&members) {
+            free.retain(|it| !set.contains(&it.id));
+            teams.extend(ids.next().map(|id| (id, members)));
         }
     }
-
-    /// The pairs of free stores that have nearly all their shards in common, those with the most first.
-    fn survivors(&self, is_free: impl Fn(NodeId) -> bool) -> Vec<[NodeId; 2]> {
-        let mut pairs = BTreeMap::new();
-        for (&[a, b, c], &shards) in &self.sets {
-            for pair in [[a, b], [a, c], [b, c]].into_iter().filter(|&[x, y]| is_free(x) && is_free(y)) {
-                *pairs.entry(pair).or_default() += shards;
-            }
+    teams.values_mut().for_each(|team| complete(fleet, team, &mut free));
+    teams.extend(draft(fleet, &mut free).into_iter().zip(&mut ids).map(|(team, id)| (id, team)));
+    // The last few may make a team with those that other teams can spare.
+    if !free.is_empty() {
+        let mut pool = [free.clone(), teams.values().flat_map(|team| spares(fleet, team)).collect()].concat();
+        let is_among = |store: &Store, others: &[&Store]| others.iter().any(|it| it.id == store.id);
+        for team in draft(fleet, &mut pool) {
+            teams.values_mut().chain([&mut free]).for_each(|other| other.retain(|it| !is_among(it, &team)));
+            teams.extend(ids.next().map(|id| (id, team)));
         }
-        pairs.retain(|pair, shards| pair.iter().all(|node| 3 * *shards >= 2 * self.held[node]));
-        largest_first(&pairs)
+    }
+    for store in free {
+        let together = |team: &[&Store]| {
+            let own = sets.iter().filter(|set| set.contains(&store.id));
+            own.flatten().filter(|&&node| team.iter().any(|it| it.id == node)).count()
+        };
+        let rank = |team: &&mut Vec<&Store>| {
+            let weight = team.iter().map(|it| it.weight(Scale::Copies)).sum::<u64>();
+            (Reverse(together(team)), team.len(), store.shares_machine(team), Reverse(weight))
+        };
+        match teams.values_mut().min_by_key(rank) {
+            Some(team) => team.push(store),
+            None => teams.extend(ids.next().map(|id| (id, vec![store]))),
+        }
+    }
+    let seats = teams.iter().flat_map(|(&id, team)| team.iter().map(move |store| (store, id)));
+    seats.filter(|(store, id)| store.team != Some(*id)).map(|(store, id)| (store.id, id)).collect()
+}
+
+/// Those with the most shards first.
+fn member_sets(atlas: &Atlas) -> Vec<Vec<NodeId>> {
+    let mut counts = BTreeMap::<_, u64>::new();
+    for route in atlas.routes().filter(|it| it.replicas.len() == COPIES) {
+        *counts.entry(Vec::from_iter(BTreeSet::from_iter(route.replicas.iter().copied()))).or_default() += 1;
+    }
+    let mut sets = Vec::from_iter(counts);
+    sets.sort_by_key(|(_, count)| Reverse(*count));
+    sets.into_iter().map(|(set, _)| set).collect()
+}
+
+/// Fills the places that a loss or a retirement has left open.
+fn complete<'a>(fleet: &Fleet, team: &mut Vec<&'a Store>, free: &mut Vec<&'a Store>) {
+    while fleet.trio(team, [].into_iter()).is_none() {
+        let helps = |it: &Store| it.crowding(team) == 0 || team.len() < COPIES && fleet.zones() < COPIES;
+        let fit = free.iter().enumerate().filter(|(_, it)| !it.shares_machine(team) && helps(it));
+        let Some((at, _)) = fit.min_by_key(|(_, it)| it.crowding(team)) else { return };
+        team.push(free.remove(at));
     }
 }
 
-fn largest_first<T: Copy>(counts: &BTreeMap<T, u64>) -> Vec<T> {
-    let mut all = Vec::from_iter(counts.iter().filter(|(_, count)| **count > 0));
-    all.sort_by_key(|(_, count)| Reverse(**count));
-    all.into_iter().map(|(&item, _)| item).collect()
+/// The members without which the team is still whole. They have the fewest copies to give up.
+fn spares<'a>(fleet: &Fleet, team: &[&'a Store]) -> Vec<&'a Store> {
+    let mut members = team.to_vec();
+    members.sort_by_key(|it| Reverse(it.weight(Scale::Copies)));
+    let Some(core) = fleet.trio(&members, [].into_iter()) else { return Vec::new() };
+    members.retain(|store| core.iter().all(|it| it.id != store.id));
+    members
 }
 
-#[derive(Debug, Default)]
-pub(super) struct Teams {
-    /// With the key of each in `takers`.
-    all: Vec<(Team, u64)>,
-    of: HashMap<NodeId, usize>,
-    /// The teams whose members can all take a shard now, lightest first.
-    takers: BTreeSet<(u64, usize)>,
-    lightest_loners: Vec<NodeId>,
-}
-
-impl Teams {
-    pub fn new(fleet: &Fleet, census: Census) -> Self {
-        let mut teams = Self::default();
-        if fleet.open_stores() < LEAST_STORES {
+/// Makes as many teams as it can of the free stores: on different machines, and from the fullest zones that each lacks.
+fn draft<'a>(fleet: &Fleet, free: &mut Vec<&'a Store>) -> Vec<Vec<&'a Store>> {
+    let (mut zones, mut teams) = (BTreeMap::<usize, VecDeque<&Store>>::new(), Vec::new());
+    free.drain(..).for_each(|store| zones.entry(store.zone).or_default().push_back(store));
+    loop {
+        let mut team = Vec::new();
+        while team.len() < COPIES {
+            let offer = |(&zone, stores): (&usize, &VecDeque<&Store>)| {
+                let at = stores.iter().position(|it| !it.shares_machine(&team))?;
+                Some((stores[at].crowding(&team), Reverse(stores.len()), zone, at))
+            };
+            let Some((.., zone, at)) = zones.iter().filter_map(offer).min() else { break };
+            team.extend(zones.get_mut(&zone).and_then(|stores| stores.remove(at)));
+        }
+        if team.len() < COPIES || !fleet.is_spread(&team) {
+            free.extend(team.into_iter().chain(zones.into_values().flatten()));
             return teams;
         }
-        // A team outlasts a member's restart, until the repairs have taken that member's shards.
-        for set in largest_first(&census.sets) {
-            // A repair may put one shard on three loners by chance.
-            let is_free = |&node: &NodeId| teams.is_loner(node) && !fleet.is_leaving(node);
-            let is_no_chance = census.sets[&set] > 1 || set.iter().any(|&node| fleet.is_short(node));
-            if is_no_chance && set.iter().all(is_free) {
-                teams.add_if_spread(fleet, &set);
-            }
-        }
-        let survivors = census.survivors(|node| teams.is_loner(node) && fleet.is_open(node));
-        teams.complete(fleet, &survivors);
-        teams.form_of_the_rest(fleet, &BTreeSet::from_iter(survivors.concat()));
-        let mut loners = Vec::from_iter(fleet.open_by_zone().flatten().filter(|&node| teams.is_loner(node)));
-        loners.sort_by_key(|&node| fleet.burden(Scale::Copies, node));
-        teams.lightest_loners = loners.into_iter().take(LONERS_SERVED).collect();
-        teams
+        teams.push(team);
     }
-
-    fn complete(&mut self, fleet: &Fleet, survivors: &[[NodeId; 2]]) {
-        let is_fit = |&node: &NodeId| self.is_loner(node) && fleet.is_short(node);
-        let mut short = Vec::from_iter(fleet.open_by_zone().flatten().filter(is_fit));
-        for &[a, b] in survivors {
-            if self.is_loner(a)
-                && self.is_loner(b)
-                && let Some(at) =
-                    short.iter().position(|&c| self.is_loner(c) && self.add_if_spread(fleet, &[a, b, c]))
-            {
-                short.swap_remove(at);
-            }
-        }
-    }
-
-    fn form_of_the_rest(&mut self, fleet: &Fleet, survivors: &BTreeSet<NodeId>) {
-        let is_free = |node: &NodeId| self.is_loner(*node) && !survivors.contains(node);
-        let mut free = Vec::from_iter(fleet.open_by_zone().map(|zone| zone.filter(is_free).collect()));
-        while self.add_if_spread(fleet, &draft(fleet, &mut free)) {}
-    }
-
-    fn add_if_spread(&mut self, fleet: &Fleet, members: &[NodeId]) -> bool {
-        let Some(team) = Team::try_from(members).ok().filter(|team| fleet.is_spread(team)) else {
-            return false;
-        };
-        self.of.extend(team.map(|node| (node, self.all.len())));
-        self.all.push((team, 0));
-        self.rerank(fleet, team[0]);
-        true
-    }
-
-    pub fn lightest_loners(&self) -> &[NodeId] {
-        &self.lightest_loners
-    }
-
-    fn is_loner(&self, node: NodeId) -> bool {
-        !self.of.contains_key(&node)
-    }
-
-    pub fn of(&self, node: NodeId) -> Option<Team> {
-        self.of.get(&node).map(|&at| self.all[at].0)
-    }
-
-    pub fn lightest(&self) -> Option<Team> {
-        self.takers.first().map(|&(_, at)| self.all[at].0)
-    }
-
-    /// Brings the order of takers up to date after a change to the node.
-    pub fn rerank(&mut self, fleet: &Fleet, node: NodeId) {
-        let Some(&at) = self.of.get(&node) else { return };
-        let (team, key) = &mut self.all[at];
-        self.takers.remove(&(*key, at));
-        *key = fleet.mean_weight(Scale::Copies, team, 0);
-        if team.iter().all(|&node| fleet.is_open(node) && fleet.has_budget(node)) {
-            self.takers.insert((*key, at));
-        }
-    }
-}
-
-/// Takes up to a team's worth of free stores: on different machines, and from the fullest zones that it lacks.
-fn draft(fleet: &Fleet, free: &mut [VecDeque<NodeId>]) -> Vec<NodeId> {
-    let mut members = Vec::new();
-    while members.len() < COPIES {
-        let offer = |(zone, stores): (usize, &VecDeque<NodeId>)| {
-            let at = stores.iter().position(|&node| !fleet.shares_machine(node, &members))?;
-            Some((fleet.crowding(stores[at], &members), Reverse(stores.len()), zone, at))
-        };
-        let Some((.., zone, at)) = free.iter().enumerate().filter_map(offer).min() else { break };
-        members.extend(free[zone].remove(at));
-    }
-    members
 }

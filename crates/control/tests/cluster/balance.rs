@@ -1,13 +1,16 @@
-//! Teams, stores that lag, and what must not move.
+//! Teams, and what must not move.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tidewell_control::Appetite;
 use tidewell_model::NodeId;
+use tidewell_model::cluster::Question;
+use tidewell_model::cluster_history::{Reason, RecordKind};
 
 use crate::model::{Cluster, Space, info};
-use crate::placement::{assert_whole, copies, fill, grown_to, leaders, store};
+use crate::placement::{assert_whole, copies, fill, grown_to, leaders, led_by, store};
 
 /// The mean number of other stores that one shares a shard with.
 fn peers(cluster: &Cluster) -> f64 {
@@ -16,10 +19,6 @@ fn peers(cluster: &Cluster) -> f64 {
         route.replicas.iter().for_each(|&node| peers.entry(node).or_default().extend(&route.replicas));
     }
     peers.values().map(|all| all.len() - 1).sum::<usize>() as f64 / peers.len() as f64
-}
-
-fn led_by(cluster: &Cluster, node: NodeId) -> usize {
-    cluster.shards().filter(|route| route.leader == Some(node)).count()
 }
 
 fn moves(cluster: &Cluster) -> (u64, u64) {
@@ -38,7 +37,8 @@ fn a_cluster_that_grows_store_by_store_comes_to_rest_in_even_teams() {
             cluster.settle();
             assert_whole(&mut cluster);
             let (least, most) = copies(&cluster);
-            assert!(most <= 2 * least, "{least} to {most} copies on {stores} stores in {zones} zones");
+            // Two stores of one zone in a team share what each of the others holds.
+            assert!(most <= 2 * least + 2, "{least} to {most} copies on {stores} stores in {zones} zones");
         }
         // With two zones, the last three stores may all be in one, and stay loners.
         let most_peers = if zones == 2 { 6.0 } else { 2.0 };
@@ -65,31 +65,77 @@ fn a_lost_member_is_repaired_onto_many_stores_and_its_team_forms_again_with_the_
     assert_eq!(peers(&cluster), 2.0);
 }
 
-/// The copies that were added and lost, for each of seven choices of four stores.
-fn copying_after_losses() -> impl Iterator<Item = (u64, u64)> {
-    (10..17).map(|first| {
-        let mut cluster = grown_to(47);
+#[test]
+fn losses_in_several_teams_copy_only_what_was_lost() {
+    for (stores, first) in
+        [(6, 3), (7, 4), (9, 5), (13, 2)].into_iter().chain((10..17).map(|first| (47, first)))
+    {
+        let mut cluster = grown_to(stores);
         let (added, mut lost) = (cluster.copies_added, 0);
-        for dead in (first..47).step_by(10).map(|number| store(number).id()) {
+        for dead in (first..stores).step_by(10).map(store) {
             lost +=
-                cluster.groups.values().filter(|group| group.route.replicas.contains(&dead)).count() as u64;
-            cluster.kill(dead);
+                cluster.groups.values().filter(|it| it.route.replicas.contains(&dead.id())).count() as u64;
+            cluster.kill(dead.id());
+            cluster.settle();
+            cluster.ask(Question::Retire(dead.name)).unwrap();
             cluster.settle();
         }
         assert_whole(&mut cluster);
-        (cluster.copies_added - added, lost)
-    })
+        assert_eq!(cluster.copies_added - added, lost, "from {first} of {stores}");
+    }
 }
 
 #[test]
-fn losses_in_several_teams_copy_little_more_than_was_lost() {
-    let (added, lost) = copying_after_losses().fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
-    assert!(added <= lost * 3 / 2, "{added} for {lost}");
+fn six_stores_or_more_are_founded_in_teams_and_need_no_move() {
+    for (stores, zones) in [(6, 1), (6, 3), (7, 1), (8, 3), (9, 3), (11, 2)] {
+        let machines = Vec::from_iter((0..stores).map(|n| format!("{}/{n}", n % zones)));
+        let mut cluster = Cluster::founded(&Vec::from_iter(machines.iter().map(String::as_str)));
+        cluster.settle();
+        assert_eq!((cluster.take_orders(), leaders(&cluster)), ([].into(), (8, 8)), "{stores} in {zones}");
+        assert!(peers(&cluster) <= 3.0);
+    }
 }
 
 #[test]
-fn known_issue_a_loss_that_lets_a_new_team_form_copies_far_more_than_was_lost() {
-    assert!(copying_after_losses().any(|(added, lost)| added > lost * 3 / 2));
+fn a_shard_is_handed_over_once_at_most_as_the_cluster_grows_or_shrinks() {
+    for zones in [1, 3] {
+        let node = |n: usize| info(&format!("store-{n}"), &format!("{}/{n}", n % zones));
+        let mut cluster = Cluster::founded(&[0, 1, 2].map(|n| node(n).machine).each_ref().map(|it| &**it));
+        fill(&mut cluster, 600, Space { load: 5, bytes: 4 << 20 });
+        (3..6).for_each(|number| cluster.start(&node(number)));
+        cluster.settle();
+        assert_eq!((peers(&cluster), copies(&cluster), leaders(&cluster)), (2.0, (24, 24), (8, 8)));
+        let orders = cluster.take_orders();
+        let count = |kind| orders.iter().filter(|it| it.0.0 == kind).map(|it| it.1).sum::<u64>();
+        assert_eq!(orders[&(RecordKind::Split, Reason::Growth)], 24);
+        assert_eq!(cluster.copies_added, 3 * count(RecordKind::Move));
+        assert_eq!(cluster.transfers, count(RecordKind::Move) + count(RecordKind::Handover));
+        assert!(count(RecordKind::Handover) <= 4, "{orders:?}");
+
+        let before = cluster.transfers;
+        cluster.ask(Question::Retire(node(5).name)).unwrap();
+        cluster.settle();
+        let evening = cluster.take_orders().get(&(RecordKind::Handover, Reason::Share)).copied().unwrap_or(0);
+        assert_eq!(cluster.transfers - before - evening, 8);
+        assert!(evening <= 8, "{evening}");
+    }
+}
+
+#[test]
+fn a_cluster_with_two_shards_a_store_gets_eight_one_split_at_a_time() {
+    let mut cluster = Cluster::with_seeds(&["machine-0", "machine-1", "machine-2"]);
+    cluster.policy.shards_per_store = 2;
+    cluster.found(3_000);
+    fill(&mut cluster, 600, Space { load: 5, bytes: 4 << 20 });
+    cluster.policy.shards_per_store = 8;
+    cluster.groups.get_mut(&0).unwrap().route.term += 1;
+    for _ in 0..120 {
+        let before = Vec::from_iter(cluster.members.keys().map(|&node| (node, led_by(&cluster, node))));
+        cluster.run(500);
+        assert!(before.into_iter().all(|(node, led)| led_by(&cluster, node) <= led + 1));
+    }
+    assert_eq!(cluster.take_orders(), [((RecordKind::Split, Reason::Growth), 18)].into());
+    assert_eq!((moves(&cluster), leaders(&cluster)), ((0, 0), (8, 8)));
 }
 
 #[test]
@@ -105,12 +151,12 @@ fn a_restart_moves_no_copy_out_of_any_team() {
     assert_eq!(cluster.copies_added, added);
 }
 
-/// As a store does by itself when it lags.
+/// As a store does by itself when its disk is slow.
 fn shed_all(cluster: &mut Cluster, slow: NodeId) {
-    cluster.most_leads.insert(slow, 0);
+    cluster.appetites.insert(slow, Appetite::Sated);
     cluster.run(3_000);
     for route in Vec::from_iter(cluster.shards().filter(|it| it.leader == Some(slow)).cloned()) {
-        let to = route.replicas.iter().copied().filter(|it| !cluster.most_leads.contains_key(it));
+        let to = route.replicas.iter().copied().filter(|it| !cluster.appetites.contains_key(it));
         if let Some(to) = to.min_by_key(|&to| led_by(cluster, to)) {
             let route = &mut cluster.groups.get_mut(&route.shard).unwrap().route;
             (route.leader, route.term) = (Some(to), route.term + 1);
@@ -119,7 +165,7 @@ fn shed_all(cluster: &mut Cluster, slow: NodeId) {
 }
 
 #[test]
-fn a_store_that_has_lagged_gets_back_only_as_many_shards_as_it_is_willing_to_lead() {
+fn a_store_gets_its_shards_back_only_once_it_is_willing() {
     let mut cluster = grown_to(3);
     fill(&mut cluster, 60, Space { load: 20, bytes: 0 });
     cluster.settle();
@@ -127,11 +173,8 @@ fn a_store_that_has_lagged_gets_back_only_as_many_shards_as_it_is_willing_to_lea
     shed_all(&mut cluster, slow);
     let before = moves(&cluster);
     cluster.run(600_000);
-    assert_eq!((led_by(&cluster, slow), moves(&cluster)), (0, before));
-    cluster.most_leads.insert(slow, 1);
-    cluster.run(60_000);
-    assert_eq!(led_by(&cluster, slow), 1);
-    cluster.most_leads.clear();
+    assert_eq!((led_by(&cluster, slow), moves(&cluster), cluster.status().changing), (0, before, 0));
+    cluster.appetites.clear();
     cluster.run(30_000);
     assert_eq!(leaders(&cluster), even);
 }
@@ -147,7 +190,7 @@ fn a_shard_in_use_rests_after_a_change_of_leader_that_the_planner_did_not_order(
         cluster.spaces.range_mut(route.range.first..=route.range.last).for_each(|(_, it)| it.load = 1);
     }
     shed_all(&mut cluster, slow);
-    cluster.most_leads.clear();
+    cluster.appetites.clear();
     cluster.run(8_000);
     assert!(shed.iter().all(|it| cluster.groups[&it.shard].route.leader != Some(slow)));
 }
@@ -156,7 +199,7 @@ fn a_shard_in_use_rests_after_a_change_of_leader_that_the_planner_did_not_order(
 fn machines_that_all_lag_move_nothing() {
     let mut cluster = grown_to(12);
     let before = moves(&cluster);
-    cluster.most_leads = cluster.members.keys().map(|&node| (node, 0)).collect();
+    cluster.appetites = cluster.members.keys().map(|&node| (node, Appetite::Overloaded)).collect();
     cluster.run(120_000);
     assert_eq!(moves(&cluster), before);
 }
@@ -179,7 +222,7 @@ fn a_change_of_leader_is_no_missing_copy_but_a_dead_leader_is() {
     let restarted = cluster.members.keys().copied().find(|&node| Some(node) != cluster.controller()).unwrap();
     cluster.kill(restarted);
     cluster.run(2_500);
-    assert_eq!(cluster.status().under_replicated, 7);
+    assert_eq!(cluster.status().under_replicated, 25);
 
     cluster.start(&cluster.infos[&restarted].clone());
     let (transfers, mut was_whole) = (cluster.transfers, false);

@@ -6,6 +6,7 @@ mod fuzz;
 mod liveness;
 mod model;
 mod placement;
+mod repairs;
 mod restores;
 mod uneven;
 mod zones;

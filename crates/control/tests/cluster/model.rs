@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_control::{
-    Activity, Atlas, Controller, Foreman, Member, MemberAction, Policy, ShardReport, Step,
+    Activity, Appetite, Atlas, Controller, Foreman, Member, MemberAction, OrderCounts, Policy, Remarks,
+    ShardReport, Step,
 };
 use tidewell_model::cluster::{
     Answer, CONTROL_GROUP, ClusterMessage, ClusterStatus, MapChange, NodeInfo, Question, Role,
@@ -14,6 +15,7 @@ use tidewell_model::{ApiError, Message, Millis, NodeId, ShardId, SpaceHash};
 
 const TICK: Millis = 50;
 const COPY_TIME: Millis = 500;
+const DEMOTE_AFTER: Millis = 8_000;
 /// A new leader takes this long to hear that its followers keep up.
 const FIRST_BEATS: Millis = 200;
 
@@ -68,8 +70,13 @@ pub struct Cluster {
     pub transfers_among_four: u64,
     /// How often the controller has sent anything.
     pub batches: u64,
-    /// What each node reports of its machine.
-    pub most_leads: BTreeMap<NodeId, u64>,
+    /// Each store is willing unless it is given.
+    pub appetites: BTreeMap<NodeId, Appetite>,
+    pub stalling: BTreeSet<NodeId>,
+    pub policy: Policy,
+    pub cores: u16,
+    pub copy_time: Millis,
+    orders: OrderCounts,
     /// For each store that is short of disk.
     pub rooms: BTreeMap<NodeId, u64>,
     /// What each node reports of its machine, in thousandths.
@@ -100,7 +107,7 @@ pub struct Cluster {
 impl Cluster {
     pub fn with_seeds(machines: &[&str]) -> Self {
         let seeds = machines.iter().enumerate().map(|(n, machine)| info(&format!("store-{n}"), machine));
-        Self { seeds: seeds.collect(), ..Self::default() }
+        Self { seeds: seeds.collect(), copy_time: COPY_TIME, cores: 4, ..Self::default() }
     }
 
     pub fn founded(machines: &[&str]) -> Self {
@@ -127,6 +134,8 @@ impl Cluster {
 
     fn start_with(&mut self, node: &NodeInfo, map: Atlas) {
         let mut member = Member::new(node.clone(), self.seeds.len(), map, false, node.id().0 ^ self.now);
+        member.shards_per_store = self.policy.shards_per_store;
+        member.note_wall_time(1);
         self.seeds.iter().enumerate().for_each(|(index, seed)| member.seed_found(index, seed.id(), 0));
         self.members.insert(node.id(), member);
         self.foremen.insert(node.id(), Foreman::default());
@@ -208,6 +217,11 @@ impl Cluster {
         (0..50).find_map(attempt).expect("the controller answers")
     }
 
+    /// Those since the last call.
+    pub fn take_orders(&mut self) -> OrderCounts {
+        std::mem::take(&mut self.orders)
+    }
+
     pub fn status(&mut self) -> ClusterStatus {
         let Ok(Answer::Status(status)) = self.ask(Question::Status) else { panic!("no status") };
         status
@@ -217,8 +231,20 @@ impl Cluster {
         for Group { route, learners } in self.groups.values_mut() {
             let is_up = |node: &NodeId| self.members.contains_key(node);
             let enough = if route.shard == CONTROL_GROUP && route.replicas.len() >= 5 { 5 } else { 3 };
-            let awaits_swap = route.replicas.len() - learners.len() == enough;
-            learners.retain(|node, ready_at| awaits_swap || self.now < *ready_at || !is_up(node));
+            for node in &route.replicas {
+                let is_silent =
+                    self.down_since.get(node).is_some_and(|since| self.now >= since + DEMOTE_AFTER);
+                let voters = Vec::from_iter(route.replicas.iter().filter(|it| !learners.contains_key(it)));
+                if is_silent && voters.len() == 3 && voters.into_iter().all(|it| it == node || is_up(it)) {
+                    learners.entry(*node).or_insert(0);
+                }
+            }
+            let mut places = enough - (route.replicas.len() - learners.len()).min(enough);
+            learners.retain(|node, ready_at| {
+                let gets_vote = places > 0 && self.now >= *ready_at && is_up(node);
+                places -= usize::from(gets_vote);
+                !gets_vote
+            });
             let voters = || route.replicas.iter().copied().filter(|node| !learners.contains_key(node));
             let has_quorum = 2 * voters().filter(is_up).count() > voters().count();
             let leader = route.leader.filter(is_up).or(voters().find(is_up)).filter(|_| has_quorum);
@@ -261,18 +287,26 @@ impl Cluster {
         let state = |group| led.iter().find(|report| report.route.shard == group).cloned();
         let steps = self.foremen.get_mut(&node).unwrap().steps(self.now, state);
         let (member, stopping) = (self.members.get_mut(&node).unwrap(), self.draining.contains(&node));
-        let most_leads = self.most_leads.get(&node).copied();
+        let appetite = self.appetites.get(&node).copied().unwrap_or_default();
         let start_number = self.start_numbers.get(&node).copied().unwrap_or(0);
         let room = self.rooms.get(&node).copied();
         let busy = self.busy.get(&node).copied().unwrap_or(0);
-        member.tick(self.now, || Activity {
-            busy,
-            start_number,
-            room,
-            led,
-            stopping,
-            most_leads,
-            ..Activity::default()
+        member.tick(self.now, || {
+            Activity {
+                busy,
+                start_number,
+                room,
+                led,
+                stopping,
+                remarks: Remarks {
+                    own_busy: busy,
+                    cores: self.cores,
+                    stalls: self.stalling.contains(&node),
+                    ..Remarks::default()
+                },
+                ..Activity::default()
+            }
+            .with_appetite(appetite)
         });
         member.take_actions().into_iter().for_each(|action| self.act(node, action));
         steps.into_iter().for_each(|(group, step)| self.take_step(node, group, step));
@@ -296,7 +330,7 @@ impl Cluster {
             Step::Add(node) => {
                 self.copies_added += 1;
                 route.replicas.push(node);
-                learners.insert(node, self.now + COPY_TIME);
+                learners.insert(node, self.now + self.copy_time);
             }
             Step::Remove(node) => {
                 route.replicas.retain(|&member| member != node);
@@ -383,11 +417,11 @@ impl Cluster {
         let Some(leader) = self.controller() else { return };
         let term = self.groups[&CONTROL_GROUP].route.term + 1;
         self.controller.take_if(|(opened_in, _)| *opened_in != term);
-        let open =
-            || Controller::open(self.now, &mut self.tables, term, &self.genesis, None, Policy::default());
+        let open = || Controller::open(self.now, &mut self.tables, term, &self.genesis, None, self.policy);
         let mut controller =
             self.controller.take().map_or_else(open, |(_, it)| Ok(Some(it))).unwrap().unwrap();
         work(&mut controller, self.now, &mut self.tables);
+        controller.count_orders(&mut self.orders);
         let outgoing = controller.take_outgoing(self.now);
         self.controller = Some((term, controller));
         self.batches += u64::from(!outgoing.is_empty());

@@ -36,6 +36,10 @@ pub fn leaders(cluster: &Cluster) -> (u64, u64) {
     spread(cluster, cluster.shards().map(|route| (route.leader.unwrap(), 1)))
 }
 
+pub fn led_by(cluster: &Cluster, node: NodeId) -> usize {
+    cluster.shards().filter(|route| route.leader == Some(node)).count()
+}
+
 pub fn assert_whole(cluster: &mut Cluster) {
     for route in cluster.shards() {
         let machines: BTreeSet<_> = route.replicas.iter().map(|node| &cluster.infos[node].machine).collect();
@@ -52,7 +56,7 @@ fn a_store_that_wins_its_first_elections_a_moment_late_is_not_taken_for_idle() {
     cluster.found(1_500);
     cluster.still_campaigning.clear();
     cluster.settle();
-    assert_eq!((cluster.transfers, leaders(&cluster)), (0, (2, 2)));
+    assert_eq!((cluster.transfers, leaders(&cluster)), (0, (8, 8)));
 }
 
 #[test]
@@ -87,6 +91,7 @@ fn the_status_shows_no_rest_before_the_last_move() {
 #[test]
 fn hundreds_of_nodes_that_start_at_once_get_even_shares_in_a_few_rounds() {
     let mut cluster = Cluster::founded(&["machine-0", "machine-1", "machine-2"]);
+    cluster.cores = 1;
     for number in 3..200 {
         cluster.start(&info(&format!("store-{number}"), &format!("machine-{}", number % 100)));
         cluster.start(&info(&format!("executor-{number}"), &format!("machine-{}", number % 100)));
@@ -126,7 +131,7 @@ fn a_dead_store_is_replaced_within_twenty_seconds_even_if_it_was_the_controller(
 }
 
 #[test]
-fn a_store_sends_or_takes_only_two_large_shards_at_a_time() {
+fn a_store_sends_or_takes_only_one_large_shard_at_a_time() {
     let mut cluster = grown_to(12);
     fill(&mut cluster, 240, Space { load: 0, bytes: 100 << 20 });
     cluster.run(1_000);
@@ -136,7 +141,7 @@ fn a_store_sends_or_takes_only_two_large_shards_at_a_time() {
         cluster.run(50);
         let taking =
             cluster.groups.range(1..).flat_map(|(_, group)| group.learners.keys().map(|&node| (node, 1)));
-        assert!(spread(&cluster, taking).1 <= 2);
+        assert!(spread(&cluster, taking).1 <= 1);
     }
     cluster.settle();
     assert_whole(&mut cluster);
@@ -172,39 +177,32 @@ fn leaders_are_even_again_after_a_restart() {
     cluster.run(3_000);
     cluster.start(&store(1));
     cluster.settle();
-    assert_eq!((leaders(&cluster), cluster.shards().count()), ((2, 2), 6));
+    assert_eq!((leaders(&cluster), cluster.shards().count()), ((8, 8), 24));
 }
 
 #[test]
-fn a_hot_space_gets_a_shard_and_a_leader_to_itself_and_then_nothing_moves() {
+fn load_that_makes_no_queue_wait_moves_nothing_however_uneven_it_is() {
     let mut cluster = grown_to(6);
     fill(&mut cluster, 120, Space { load: 20, bytes: 0 });
-    let hot = u64::MAX / 120 * 35 + 1;
-    cluster.spaces.insert(hot, Space { load: 10_000, bytes: 0 });
-    cluster.settle();
-    let home = cluster.shards().find(|route| route.range.contains(hot)).unwrap().clone();
-    assert_eq!(cluster.spaces.range(home.range.first..=home.range.last).count(), 1);
-    assert_eq!(cluster.shards().filter(|route| route.leader == home.leader).count(), 1);
-
-    let before = (cluster.copies_added, cluster.transfers);
-    for round in 0..100 {
+    cluster.take_orders();
+    for round in 0..10 {
         cluster
             .spaces
             .values_mut()
             .zip(round..)
-            .for_each(|(space, n)| space.load = space.load.max(20) / 20 * 20 + n % 9);
-        cluster.run(3_000);
+            .for_each(|(it, n)| it.load = if n % 60 == 0 { 10_000 } else { 20 });
+        cluster.run(60_000);
     }
-    assert_eq!((cluster.copies_added, cluster.transfers), before);
+    assert_eq!(cluster.take_orders(), [].into());
 }
 
 #[test]
 fn a_large_shard_splits_unless_it_is_one_space() {
     let mut cluster = grown_to(3);
-    cluster.spaces.extend((1..=4).map(|n| (n << 58, Space { load: 0, bytes: 5 << 30 })));
+    cluster.spaces.extend((1..=4).map(|n| (n << 56, Space { load: 0, bytes: 5 << 30 })));
     cluster.settle();
     assert!(cluster.shards().all(|it| cluster.spaces.range(it.range.first..=it.range.last).count() <= 1));
-    assert!(cluster.shards().count() < 16);
+    assert!(cluster.shards().count() < 34);
 }
 
 #[test]
@@ -263,14 +261,14 @@ fn a_store_that_is_retired_just_after_it_joined_stops_only_once_no_group_has_it(
     }
 }
 
-fn copies_on(cluster: &Cluster, number: usize) -> usize {
+pub fn copies_on(cluster: &Cluster, number: usize) -> usize {
     cluster.shards().filter(|route| route.replicas.contains(&store(number).id())).count()
 }
 
 #[test]
 fn a_nearly_full_store_gives_its_shards_away_and_gets_none_that_do_not_fit() {
     let mut cluster = grown_to(4);
-    fill(&mut cluster, 64, Space { load: 0, bytes: 10 << 20 });
+    fill(&mut cluster, 96, Space { load: 0, bytes: 10 << 20 });
     cluster.rooms.insert(store(3).id(), 0);
     cluster.settle();
     assert_eq!(copies_on(&cluster, 3), 0);

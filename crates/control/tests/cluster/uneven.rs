@@ -5,11 +5,14 @@ use std::collections::BTreeMap;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tidewell_control::Appetite;
 use tidewell_model::NodeId;
+use tidewell_model::cluster_history::{Reason, RecordKind};
 
 use crate::model::{Cluster, Space};
-use crate::placement::{assert_whole, copies, fill, grown_to, store};
+use crate::placement::{assert_whole, copies, fill, grown_to, leaders, led_by, store};
 
+/// From here on a machine's queues wait.
 const SATURATED: u16 = 900;
 
 /// Its costs are on purpose not those that the planner assumes.
@@ -38,7 +41,14 @@ impl Machines {
                 let needed =
                     (0.1 + (led + 0.2 * followed) / self.capacity) / self.speeds.get(&node).unwrap_or(&1.0);
                 let busy = (1e3 * needed.min(1.0)) as u16;
-                self.cluster.busy.insert(node, busy);
+                // A store needs over a second to be sure.
+                let appetite =
+                    match (self.cluster.busy.insert(node, busy) >= Some(SATURATED), busy >= SATURATED) {
+                        (true, true) => Appetite::Overloaded,
+                        (false, false) => Appetite::Willing,
+                        _ => Appetite::Sated,
+                    };
+                self.cluster.appetites.insert(node, appetite);
                 (late, all) = (late + if busy >= SATURATED { led } else { 0.0 }, all + led);
             }
             self.cluster.run(1_000);
@@ -54,7 +64,8 @@ impl Machines {
         assert!(self.run(seconds) > 0.0);
         assert_eq!(self.run(60), 0.0, "{:?}", self.cluster.busy.values());
         let before = self.changes();
-        assert_eq!((self.run(120), self.changes()), (0.0, before));
+        assert_eq!((self.run(240), self.changes()), (0.0, before));
+        assert_eq!(self.run(540), 0.0, "it gets back only what it has room for");
         assert_whole(&mut self.cluster);
     }
 }
@@ -63,6 +74,7 @@ impl Machines {
 fn twelve() -> Machines {
     let mut cluster = grown_to(12);
     fill(&mut cluster, 600, Space { load: 2, bytes: 0 });
+    cluster.take_orders();
     Machines { cluster, speeds: BTreeMap::new(), capacity: 350.0 }
 }
 
@@ -71,122 +83,147 @@ fn a_machine_of_half_the_speed_is_relieved_within_seconds_and_leads_again_once_i
     let (mut machines, slow) = (twelve(), store(5).id());
     machines.run(20);
     machines.speeds.insert(slow, 0.5);
-    let copies = machines.cluster.copies_added;
-    machines.assert_relieved_for_good(6);
+    machines.assert_relieved_for_good(8);
+    assert_eq!(
+        Vec::from_iter(machines.cluster.take_orders().into_keys()),
+        [(RecordKind::Handover, Reason::Waiting)]
+    );
+    assert!(led_by(&machines.cluster, slow) >= 4, "it keeps what it can bear");
     machines.speeds.clear();
     machines.run(30);
-    assert_eq!(machines.cluster.shards().filter(|it| it.leader == Some(slow)).count(), 2);
-    assert_eq!(machines.cluster.copies_added, copies);
+    assert_eq!(leaders(&machines.cluster), (8, 8));
+    assert_eq!(
+        Vec::from_iter(machines.cluster.take_orders().into_keys()),
+        [(RecordKind::Handover, Reason::Share)]
+    );
 }
 
 #[test]
-fn a_team_of_slow_machines_gives_shards_to_other_teams() {
+fn a_busy_share_alone_moves_nothing() {
+    let (mut machines, slow) = (twelve(), store(5).id());
+    machines.speeds.insert(slow, 0.57);
+    assert_eq!(machines.run(600), 0.0);
+    assert!(machines.cluster.busy[&slow] > 850);
+    assert_eq!(machines.cluster.take_orders(), [].into());
+}
+
+#[test]
+fn a_store_that_waits_although_it_looks_idle_hands_over_one_shard_at_a_time_and_gets_none_back_for_minutes() {
+    let (mut cluster, throttled) = (twelve().cluster, store(5).id());
+    cluster.appetites.insert(throttled, Appetite::Overloaded);
+    for _ in 0..150 {
+        let before = led_by(&cluster, throttled);
+        cluster.run(100);
+        assert!(led_by(&cluster, throttled) + 1 >= before);
+    }
+    assert_eq!(led_by(&cluster, throttled), 0);
+    cluster.appetites.clear();
+    cluster.run(500_000);
+    assert_eq!(led_by(&cluster, throttled), 0);
+    cluster.run(150_000);
+    assert_eq!(leaders(&cluster), (8, 8));
+}
+
+#[test]
+fn a_team_of_slow_machines_gives_shards_to_other_teams_but_only_after_minutes() {
     let mut machines = twelve();
     let team = machines.cluster.shards().next().unwrap().replicas.clone();
     machines.speeds.extend(team.into_iter().map(|node| (node, 0.5)));
-    machines.assert_relieved_for_good(20);
+    machines.run(110);
+    assert_eq!(machines.cluster.take_orders(), [].into());
+    machines.assert_relieved_for_good(120);
 }
 
 #[test]
 fn hot_spaces_in_one_shard_get_machines_of_their_own() {
     let mut machines = twelve();
-    let hot = [1 << 56, 2 << 56];
-    machines.cluster.spaces.extend(hot.map(|hash| (hash, Space { load: 170, bytes: 0 })));
-    machines.assert_relieved_for_good(40);
+    let hot = [1 << 55, 2 << 55];
+    machines.cluster.spaces.extend(hot.map(|hash| (hash, Space { load: 140, bytes: 0 })));
+    machines.capacity = 400.0;
+    machines.cluster.spaces.values_mut().for_each(|it| it.load = if it.load > 2 { 170 } else { 1 });
+    machines.assert_relieved_for_good(240);
     let leader = |hash| machines.cluster.shards().find(|it| it.range.contains(hash)).unwrap().leader;
     assert_ne!(leader(hot[0]), leader(hot[1]));
 }
 
 #[test]
-fn a_machine_that_is_busy_just_after_the_controllers_restart_has_a_shard_split_only_if_that_lasts() {
-    let mut cluster = grown_to(3);
-    fill(&mut cluster, 60, Space { load: 1, bytes: 0 });
-    cluster.run(30_000);
-    let old = (0..3).map(store).find(|it| Some(it.id()) == cluster.controller()).unwrap();
-    let (shards, busy) =
-        (cluster.shards().count(), (0..3).map(store).find(|it| it.id() != old.id()).unwrap());
-    cluster.kill(old.id());
-    cluster.run(1_000);
-    cluster.start(&old);
-    cluster.busy = cluster.members.keys().map(|&it| (it, if it == busy.id() { 850 } else { 680 })).collect();
-    cluster.run(9_000);
-    assert_eq!(cluster.shards().count(), shards);
-    cluster.run(30_000);
-    assert!(cluster.shards().count() > shards);
+fn a_space_that_is_too_hot_for_any_machine_gets_a_leader_to_itself_and_stays_there() {
+    let mut machines = Machines { capacity: 1_000.0, ..twelve() };
+    let hot = u64::MAX / 600 * 35 + 1;
+    machines.cluster.spaces.insert(hot, Space { load: 1_200, bytes: 0 });
+    let leader =
+        |it: &Machines| it.cluster.shards().find(|it| it.range.contains(hot)).unwrap().leader.unwrap();
+    let first = leader(&machines);
+    machines.run(900);
+    let before = machines.changes();
+    machines.run(900);
+    assert_eq!((leader(&machines), machines.changes()), (first, before));
+    let neighbours = machines.cluster.shards().filter(|it| it.leader == Some(first));
+    let spaces = neighbours.flat_map(|it| machines.cluster.spaces.range(it.range.first..=it.range.last));
+    assert!(spaces.count() <= 7);
 }
 
 #[test]
-fn copies_that_stay_behind_on_a_saturated_machine_are_replaced_unless_all_are_saturated() {
-    let (mut cluster, swamped) = (twelve().cluster, store(5).id());
-    let added = cluster.copies_added;
-    cluster.behind.insert(swamped);
-    cluster.busy = cluster.members.keys().map(|&node| (node, 1_000)).collect();
-    cluster.run(60_000);
-    assert_eq!((cluster.copies_added, cluster.status().under_replicated), (added, 4));
-    cluster.busy.retain(|&node, _| node == swamped);
-    cluster.run(60_000);
-    assert_whole(&mut cluster);
+fn a_shard_that_makes_any_leader_wait_is_passed_on_ever_more_rarely() {
+    let mut cluster = grown_to(3);
+    fill(&mut cluster, 600, Space { load: 2, bytes: 0 });
+    let (costly, mut moves) = (cluster.shards().next().unwrap().shard, 0);
+    for _ in 0..1_200 {
+        let leader = cluster.groups[&costly].route.leader.unwrap();
+        moves += u32::from(!cluster.appetites.contains_key(&leader));
+        cluster.appetites = [(leader, Appetite::Overloaded)].into();
+        cluster.run(1_000);
+    }
+    assert!(moves <= 8, "{moves}");
 }
 
 #[test]
 fn nothing_moves_while_all_machines_are_saturated_or_all_have_room() {
     for capacity in [100.0, 2_000.0] {
         let mut machines = Machines { capacity, speeds: [(store(5).id(), 0.5)].into(), ..twelve() };
-        let before = machines.changes();
-        machines.run(60);
-        assert_eq!(machines.changes(), before);
+        machines.run(600);
+        assert_eq!(machines.cluster.take_orders(), [].into());
     }
 }
 
 #[test]
 fn a_full_fleet_neither_copies_nor_splits_shards_to_relieve_its_slowest_team() {
-    let mut machines = Machines { capacity: 210.0, ..twelve() };
+    let mut machines = Machines { capacity: 190.0, ..twelve() };
     machines.run(20);
     let team = machines.cluster.shards().next().unwrap().replicas.clone();
     machines.speeds.extend(team.into_iter().map(|node| (node, 0.75)));
-    let before = machines.changes();
-    assert!(machines.run(60) > 0.0);
-    assert_eq!(machines.changes()[1..], before[1..]);
+    assert!(machines.run(600) > 0.0);
+    assert_eq!(machines.cluster.take_orders(), [].into());
 }
 
 #[test]
-fn a_team_that_is_the_last_to_recover_from_an_overload_keeps_its_shards() {
-    let mut machines = Machines { capacity: 100.0, ..twelve() };
-    machines.run(20);
-    let cluster = &mut machines.cluster;
-    let before = cluster.copies_added;
-    let team = cluster.shards().next().unwrap().replicas.clone();
-    cluster.busy.iter_mut().for_each(|(node, busy)| *busy = if team.contains(node) { 1_000 } else { 200 });
-    cluster.run(8_000);
-    assert_eq!(cluster.copies_added, before);
-    cluster.run(20_000);
-    assert!(cluster.copies_added > before, "unless that lasts");
-}
-
-#[test]
-fn new_stores_get_their_shares_although_all_machines_are_saturated_and_one_was_not() {
+fn new_stores_get_their_shares_although_all_machines_are_saturated() {
     for stores in 4..=12 {
         let mut cluster = grown_to(3);
         fill(&mut cluster, 600, Space { load: 1, bytes: 0 });
-        cluster.busy.extend((1..stores).map(|number| (store(number).id(), 1_000)));
-        cluster.run(3_000);
-        cluster.busy.insert(store(0).id(), 1_000);
+        cluster.busy.extend((0..stores).map(|number| (store(number).id(), 1_000)));
+        cluster.appetites.extend((0..3).map(|number| (store(number).id(), Appetite::Overloaded)));
         cluster.run(60_000);
         (3..stores).for_each(|number| cluster.start(&store(number)));
         cluster.settle();
         let share = 3 * cluster.shards().count() / stores;
-        assert!(copies(&cluster).0 as usize + 1 >= share, "{stores} stores have {:?}", copies(&cluster));
+        assert!(copies(&cluster).0 as usize + 2 >= share, "{stores} stores have {:?}", copies(&cluster));
+        assert!(
+            leaders(&cluster).0 as usize + 2 >= share / 3,
+            "{stores} stores lead {:?}",
+            leaders(&cluster)
+        );
     }
 }
 
 #[test]
 fn a_new_store_that_is_too_slow_for_its_share_is_not_filled_again_and_again() {
     let (mut machines, slow) = (twelve(), store(12));
-    machines.speeds.insert(slow.id(), 0.18);
+    machines.speeds.insert(slow.id(), 0.25);
     machines.cluster.start(&slow);
     machines.run(120);
     let before = machines.changes();
-    assert_eq!((machines.run(120), machines.changes()), (0.0, before));
+    assert_eq!((machines.run(900), machines.changes()), (0.0, before));
 }
 
 #[test]
@@ -195,18 +232,18 @@ fn shards_in_use_take_turns_to_change() {
     fill(&mut cluster, 3_000, Space { load: 2, bytes: 0 });
     let speeds = (0..60).step_by(3).map(|number| (store(number).id(), 0.5)).collect();
     let mut machines = Machines { cluster, speeds, capacity: 350.0 };
-    for _ in 0..10 {
+    for _ in 0..20 {
         let before = machines.cluster.transfers;
-        machines.run(2);
+        machines.run(1);
         assert!(machines.cluster.transfers - before <= 8);
     }
-    assert_eq!(machines.run(1), 0.0);
+    assert!(machines.cluster.transfers > 8);
 }
 
 /// The load of `tidewell-lab fleet` at 150 events a second for each machine, of two requests each. Other spaces are the
 /// popular ones each minute.
-fn share_at_saturated_leaders(stores: usize, space_rate: f64, capacity: f64, seed: u64) -> f64 {
-    let (cluster, mut rng) = (grown_to(stores), ChaCha8Rng::seed_from_u64(seed));
+fn share_at_saturated_leaders(cluster: Cluster, space_rate: f64, capacity: f64, seed: u64) -> f64 {
+    let (stores, mut rng) = (cluster.members.len(), ChaCha8Rng::seed_from_u64(seed));
     let speeds = cluster.members.keys().map(|&node| (node, rng.random_range(0.67..1.33))).collect();
     let mut machines = Machines { cluster, speeds, capacity };
     let mut hashes = Vec::from_iter((0..90 * stores).map(|_| rng.random::<u64>()));
@@ -214,21 +251,41 @@ fn share_at_saturated_leaders(stores: usize, space_rate: f64, capacity: f64, see
     let mut firsts = (1..).map(|step| (step * stores) as f64);
     let first = firsts.find(|&first| loads(first).sum::<f64>() >= 300.0 * stores as f64).unwrap();
     let before = machines.changes();
-    let minutes = [(); 4].map(|()| {
+    let minutes = [(); 10].map(|()| {
         hashes.shuffle(&mut rng);
         let spaces = loads(first).map(|load| Space { load: load.round() as u64, bytes: 0 });
         machines.cluster.spaces = hashes.iter().copied().zip(spaces).collect();
         machines.run(60)
     });
     let busy = machines.cluster.busy.values().map(|&it| usize::from(it)).sum::<usize>() / stores;
+    let (late, after) = (minutes[1..].iter().sum::<f64>() / 9.0, machines.changes());
+    let [handovers, copies, splits] = [0, 1, 2].map(|at| after[at] - before[at]);
+    let shards = before[2] - 1;
     println!(
-        "{stores} machines, {busy} busy: {minutes:.3?} late; changes from {before:?} to {:?}",
-        machines.changes()
+        "{stores} machines, {shards} shards, {busy} busy: {late:.4} late; {handovers} handovers, {copies} copies, {splits} splits"
     );
-    minutes[1..].iter().sum::<f64>() / 3.0
+    late
 }
 
 #[test]
 fn few_requests_meet_a_saturated_machine_though_speeds_differ_and_popularity_wanders() {
-    assert!(share_at_saturated_leaders(48, 50.0, 900.0, 0) < 0.02);
+    assert!(share_at_saturated_leaders(grown_to(48), 50.0, 900.0, 0) < 0.02);
+}
+
+/// The table in `journal/calm-placement.md`.
+#[test]
+#[ignore = "only prints figures"]
+fn many_small_shards_against_few() {
+    for (stores, capacity) in [(6, 900.0), (6, 750.0), (24, 900.0), (24, 750.0)] {
+        for shards_per_store in [2, 8, 32] {
+            for seed in 0..3 {
+                let mut cluster = Cluster::with_seeds(&["machine-0", "machine-1", "machine-2"]);
+                cluster.policy.shards_per_store = shards_per_store;
+                cluster.found(3_000);
+                (3..stores).for_each(|number| cluster.start(&store(number)));
+                cluster.settle();
+                share_at_saturated_leaders(cluster, 50.0, capacity, seed);
+            }
+        }
+    }
 }

@@ -6,13 +6,14 @@ use hyper::StatusCode;
 use serde::Deserialize;
 use serde_json::json;
 use tidewell_model::cluster::{self, CONTROL_GROUP, ClusterStatus, Liveness, NodeStatus, Question, Stranded};
+use tidewell_model::cluster_history::Record;
 use tidewell_model::{ApiError, ErrorCode, Name};
 
 use super::{Answer, ok, secret_change};
 use crate::Gateway;
 use crate::auth::Claims;
 use crate::calls::{PATIENCE, unavailable, wrong_response};
-use crate::http::{Upload, bad_request, parse_object};
+use crate::http::{Upload, bad_request, page_limit, parse_object, parse_param, query_params};
 
 const BODY_BYTES: usize = 1 << 20;
 const FINALIZE_POLL: Duration = Duration::from_millis(100);
@@ -70,6 +71,7 @@ pub async fn status(gateway: &Gateway, claims: &Claims) -> Answer {
                     leads,
                     spaces,
                     secrets,
+                    cut_links: _,
                 }: &NodeStatus| {
         json!({
             "name": info.name,
@@ -102,6 +104,23 @@ pub async fn status(gateway: &Gateway, claims: &Claims) -> Answer {
         "changing": status.changing,
         "secret": secret_change::progress(&status),
     })))
+}
+
+pub async fn history(gateway: &Gateway, claims: &Claims, query: &str) -> Answer {
+    claims.require_admin()?;
+    let [after, limit] = query_params(query, ["after", "limit"])?;
+    let (after, limit) =
+        (parse_param("after", after, "a seq")?, page_limit(limit.or(Some("100".into())))?.into());
+    let cluster::Answer::History(page) = ask(gateway, Question::History { after, limit }).await? else {
+        return Err(wrong_response());
+    };
+    let show = |Record { seq, at, kind, reason, shard, node, from, to }| {
+        let shard = shard.map(|it| if it == CONTROL_GROUP { "control".into() } else { it.to_string() });
+        json!({ "seq": seq, "at": at, "kind": kind, "reason": reason, "shard": shard, "node": node, "from": from, "to": to })
+    };
+    let next = page.records.last().map(|it| it.seq).filter(|&seq| seq < page.last);
+    let entries = Vec::from_iter(page.records.into_iter().map(show));
+    Ok(ok(&json!({ "entries": entries, "next": next, "last": page.last })))
 }
 
 pub async fn found(gateway: &Gateway, claims: &Claims) -> Answer {

@@ -272,6 +272,7 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Head<'_>, body: &mut
         Route::Metrics => status::metrics(gateway, &*admit()?),
         Route::Traffic => Box::pin(traffic::of_cluster(gateway, &*admit()?)).await,
         Route::Cluster => Box::pin(cluster::status(gateway, &*admit()?)).await,
+        Route::ClusterHistory => Box::pin(cluster::history(gateway, &*admit()?, query)).await,
         Route::Spaces => Box::pin(spaces::list(gateway, &*admit()?, query)).await,
         Route::AllUsage => Box::pin(usage::of_all(gateway, &*admit()?, query)).await,
         Route::Found => Box::pin(cluster::found(gateway, &*admit()?)).await,

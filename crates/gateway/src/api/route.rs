@@ -15,6 +15,7 @@ pub enum Route<'a> {
     /// What follows `/console`.
     Console(&'a str),
     Cluster,
+    ClusterHistory,
     Found,
     Retire(&'a str),
     Recover,
@@ -120,6 +121,7 @@ impl<'a> Route<'a> {
             ("GET", "/metrics") => Self::Metrics,
             ("GET", "/v1/cluster/traffic") => Self::Traffic,
             ("GET", "/v1/cluster") => Self::Cluster,
+            ("GET", "/v1/cluster/history") => Self::ClusterHistory,
             ("POST", "/v1/cluster/init") => Self::Found,
             ("POST", "/v1/cluster/recover") => Self::Recover,
             ("POST", "/v1/cluster/resume") => Self::Resume,
@@ -155,6 +157,7 @@ impl<'a> Route<'a> {
             Self::Metrics | Self::Traffic => "metrics",
             Self::Console(_) => "console",
             Self::Cluster
+            | Self::ClusterHistory
             | Self::Found
             | Self::Retire(_)
             | Self::Recover
@@ -196,7 +199,7 @@ impl<'a> Route<'a> {
     /// The admin founds, inspects and recovers a cluster with these, when no other clock may be there to ask.
     pub fn must_work_alone(self) -> bool {
         use Route::*;
-        matches!(self, Metrics | Cluster | Found | GiveUp | Resume | Recover | Retire(_))
+        matches!(self, Metrics | Cluster | ClusterHistory | Found | GiveUp | Resume | Recover | Retire(_))
     }
 
     pub fn needs_a_witness(self) -> bool {
@@ -209,6 +212,7 @@ impl<'a> Route<'a> {
         matches!(
             self,
             Self::Spaces
+                | Self::ClusterHistory
                 | Self::AllUsage
                 | Self::UploadPart(_)
                 | Self::Space(

@@ -64,7 +64,7 @@ pub fn run_full_spaces(seed: u64) -> Result<Passed> {
             let mut knobs = Knobs::sparing_writes(rng);
             knobs.faults.retain(|_| !seed.is_multiple_of(2));
             // Terms count a space's leaders only while it stays in one shard.
-            let placement = Policy { split_bytes: 4 << 30, split_load: 1_000_000, ..knobs.placement };
+            let placement = Policy { split_bytes: 4 << 30, lasting: 1_000_000, ..knobs.placement };
             Knobs {
                 length: 20_000,
                 trigger_bytes: limits::TRIGGER_BYTES,

@@ -33,6 +33,12 @@ fn run(seed: u64, is_named: bool) -> Result<Passed> {
         let placement = Policy { split_bytes: 16 << 10, ..Policy::default() };
         let world = World::new(seed, |rng| Knobs { stores: 9, placement, ..Knobs::of_a_fleet(rng) });
         let (mut machines, client) = found_with_data(&world).await?;
+        // The control group's members are a team, whose shards cannot be lost without it.
+        let nodes = client.cluster().await?.nodes;
+        let apart = machines[..9]
+            .iter()
+            .position(|it| nodes.iter().any(|node| !node.control && node.name == it.info.name.as_str()));
+        machines.swap(0, apart.context("all stores are in the control group")?);
         let (returning, mut its_spaces) = (machines[0].info.name.to_string(), Vec::new());
         let spaces = Vec::from_iter((0..SPACES).map(|number| format!("shop-{number}")));
         for space in &spaces {

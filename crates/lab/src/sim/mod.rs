@@ -7,6 +7,7 @@
 
 mod batch;
 mod bulky;
+mod calm;
 mod confined;
 mod crowded;
 mod faults;
@@ -46,6 +47,7 @@ use tracing_subscriber::EnvFilter;
 
 pub use self::batch::Batch;
 pub use self::bulky::run_bulky;
+pub use self::calm::run_calm;
 pub use self::confined::run_confined;
 pub use self::crowded::run_crowded;
 pub use self::faults::lost_source::run_lost_source;
@@ -121,6 +123,9 @@ pub struct Args {
     /// Has the programs of one space crowd each other, with backlogs, long runs and triggers
     #[arg(long, group = "scenario")]
     crowded: bool,
+    /// Disturbs a fleet under load once, and demands a cause for each order and calm within a minute
+    #[arg(long, group = "scenario")]
+    calm: bool,
     /// Floods the lanes with posts, until they refuse most
     #[arg(long, group = "scenario")]
     surge: bool,
@@ -193,6 +198,7 @@ fn simulate(args: &Args) -> Result<Summary> {
         _ if args.wrong_clocks => run_seed_with_wrong_clocks,
         _ if args.one_wrong_clock => run_seed_with_one_wrong_clock,
         _ if args.crowded => run_crowded,
+        _ if args.calm => run_calm,
         _ if args.surge => run_surge,
         _ if args.usage => run_usage,
         _ if args.schedules => run_schedules,

@@ -1,6 +1,7 @@
 //! What steady clients notice while a small fleet is in trouble. Work takes time there, as in any `fleet`.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -46,11 +47,7 @@ pub fn run_served(seed: u64, machines: usize, rate: u32, trouble: Trouble) -> Re
         let shape = FleetShape { separate, start_over, slowdown, full_load, only_copies };
         let mut fleet = Fleet::new(world.clone(), machines, shape)?;
         fleet.start(0).await?;
-        let (client, (avoided, answers)) = (connect(fleet.hosts.iter().flatten())?, Default::default());
-        let clients = Clients { world: &world, client, rate: Cell::new(rate), avoided, answers };
-        for space in 0..SPACES {
-            clients.client.deploy(&format!("s{space}"), "counter", &json!({ "source": COUNTER })).await?;
-        }
+        let clients = Clients::new(&world, fleet.hosts.iter().flatten(), rate).await?;
         let operator = async {
             sleep(CALM).await;
             let counts_from = clients.suffer(trouble, &mut fleet).await;
@@ -61,15 +58,9 @@ pub fn run_served(seed: u64, machines: usize, rate: u32, trouble: Trouble) -> Re
         };
         let (counts_from, is_settled) = tokio::join!(operator, clients.keep_posting()).0?;
         fleet.settle("the end of the load", world.elapsed()).await?;
-        let answers =
-            Vec::from_iter(clients.answers.take().into_iter().filter(|it| it.sent_at >= counts_from));
-        let counts = [
-            ("posts", answers.len() as u64),
-            ("failed", answers.iter().filter(|it| !it.is_done).count() as u64),
-            ("longest wait", answers.iter().map(|it| it.took).max().unwrap_or(0)),
-            ("settled under load", is_settled.into()),
-        ];
-        Ok(Passed::of(&world, counts.map(|(what, count)| (what.to_owned(), count)).into()))
+        let mut counts = clients.counts_since(counts_from);
+        counts.insert("settled under load".into(), is_settled.into());
+        Ok(Passed::of(&world, counts))
     })
 }
 
@@ -79,17 +70,38 @@ struct Answer {
     is_done: bool,
 }
 
-struct Clients<'a> {
+pub(super) struct Clients<'a> {
     world: &'a World,
-    client: Client,
+    pub client: Client,
     rate: Cell<u32>,
     /// The node that their balancer has taken out.
     avoided: Cell<Option<usize>>,
     answers: RefCell<Vec<Answer>>,
 }
 
-impl Clients<'_> {
-    async fn keep_posting(&self) {
+impl<'a> Clients<'a> {
+    /// Deploys their programs.
+    pub async fn new(world: &'a World, nodes: impl Iterator<Item = &Machine>, rate: u32) -> Result<Self> {
+        let (client, (avoided, answers)) = (connect(nodes)?, Default::default());
+        for space in 0..SPACES {
+            client.deploy(&format!("s{space}"), "counter", &json!({ "source": COUNTER })).await?;
+        }
+        Ok(Self { world, client, rate: Cell::new(rate), avoided, answers })
+    }
+
+    /// Of the posts that were sent from then on, and have ended.
+    pub fn counts_since(&self, start: Millis) -> BTreeMap<String, u64> {
+        let answers = self.answers.borrow();
+        let answers = || answers.iter().filter(|it| it.sent_at >= start);
+        let counts = [
+            ("posts", answers().count() as u64),
+            ("failed", answers().filter(|it| !it.is_done).count() as u64),
+            ("longest wait", answers().map(|it| it.took).max().unwrap_or(0)),
+        ];
+        counts.map(|(what, count)| (what.to_owned(), count)).into()
+    }
+
+    pub async fn keep_posting(&self) {
         let mut due = tokio::time::Instant::now();
         let numbers = unfold(0, |number| {
             let gap = Duration::from_secs(1).checked_div(self.rate.get());

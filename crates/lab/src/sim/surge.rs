@@ -42,7 +42,7 @@ pub fn run_surge(seed: u64) -> Result<Passed> {
                 .faults
                 .retain(|(kind, _)| !matches!(kind, Kind::Restore | Kind::LimitSizes | Kind::FullDisk));
             // Thousands of events would split tiny shards without end.
-            (knobs.placement.split_bytes, knobs.placement.split_load) = (4 << 30, 1_000);
+            (knobs.placement.split_bytes, knobs.placement.lasting) = (4 << 30, 120_000);
             Knobs {
                 length: 5_000,
                 lanes: 1,

@@ -171,7 +171,7 @@ pub fn excerpt(text: &str) -> &str {
 }
 
 /// A node, by the hash of its name, so that it keeps its identity through the loss of its disk.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(#[serde(with = "postcard::fixint::le")] pub u64);
 
 impl NodeId {

@@ -168,6 +168,9 @@ pub struct NodeStatus {
     pub spaces: u64,
     /// The ids of the cluster's secrets that open it, its own first. None without a recent report.
     pub secrets: Vec<Text>,
+    /// The peers that it reaches only through a third node. From version 6, and sent apart from the rest.
+    #[serde(skip)]
+    pub cut_links: Vec<NodeId>,
 }
 
 /// What an operator asks of the cluster. Asking again does no harm.
@@ -197,6 +200,11 @@ pub enum Question {
     },
     /// Raises the cluster's version to the newest that all nodes support. It goes on only while it is repeated.
     Finalize,
+    /// From version 6. So many records: those that follow `after`, or else the newest.
+    History {
+        after: Option<u64>,
+        limit: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -215,6 +223,7 @@ pub enum Answer {
         version: Version,
         awaited: Vec<Name>,
     },
+    History(crate::cluster_history::Page),
 }
 
 /// A group that has no leader and lacks some of its copies.

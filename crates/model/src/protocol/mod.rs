@@ -4,6 +4,7 @@ pub mod backup;
 mod call;
 pub mod caller;
 pub mod cluster;
+pub mod cluster_history;
 pub mod delta;
 pub mod feed;
 pub mod following;

@@ -1,7 +1,9 @@
 //! A store's part in placement: the controller, if it leads the control group, and the foreman that
 //! carries out orders on the groups that it leads.
 
-use tidewell_control::{Bequest, Census, Controller, Errand, Foreman, Holding, Policy, ShardReport, Step};
+use tidewell_control::{
+    Bequest, Census, Controller, Errand, Foreman, Holding, OrderCounts, Policy, ShardReport, Step,
+};
 use tidewell_model::cluster::{CONTROL_GROUP, MapChange};
 use tidewell_model::routing::{Route, Router};
 use tidewell_model::storage::{HashRange, Txn};
@@ -41,6 +43,8 @@ pub(super) struct Steering {
     /// At some moment since, all its copies had caught up and voted.
     pub has_caught_up: bool,
     pub outgoing: Vec<(NodeId, Message)>,
+    /// Those that this process has given as the controller.
+    pub orders: OrderCounts,
     /// Those that have just begun.
     pub splits: Vec<(ShardId, SpaceHash)>,
 }
@@ -61,6 +65,7 @@ impl Steering {
             has_rejoined,
             has_caught_up: false,
             outgoing,
+            orders: OrderCounts::new(),
             splits: Vec::new(),
         }
     }
@@ -296,6 +301,7 @@ impl Steering {
             },
         };
         work(controller, &mut leader);
+        controller.count_orders(&mut self.orders);
         // Each batch costs a round of heartbeats. With one under way at a time, a late controller begins fewer.
         if !leader.is_holding() {
             for (to, message) in controller.take_outgoing(now) {
@@ -313,7 +319,7 @@ fn describe(route: Route, copies: &[CopyStatus], policy: &Policy) -> Option<Shar
     (!copies.is_empty()).then(|| ShardReport {
         caught_up: those(&|copy| copy.voter && copy.caught_up),
         learners: those(&|copy| !copy.voter),
-        lost: those(&|copy| copy.silent_ms >= policy.replace_after),
+        lost: those(&|copy| copy.silent_ms >= policy.replace_after || copy.stuck_ms >= policy.stuck_after()),
         ..ShardReport::new(route)
     })
 }

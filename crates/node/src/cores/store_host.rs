@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_control::{Activity, Policy, ShardReport};
+use tidewell_control::{Activity, Appetite, Policy, Remarks, ShardReport};
 use tidewell_model::cluster::{CONTROL_GROUP, ClusterMessage, MapChange};
 use tidewell_model::following::{BackupNotice, ShardLog};
 use tidewell_model::message::{CallId, ReadJob};
@@ -157,16 +157,12 @@ impl<E: Engine> StoreHost<E> {
         self.has_let_go
     }
 
-    /// Several times a second. `own_delay` is as a lane's, and `cpu_time` is the whole process's.
-    /// True while the node rests after it has lagged.
-    pub fn note_vitals(&mut self, own_delay: Millis, cpu_time: Duration, lanes: &[Vitals]) -> bool {
-        let (now, copies) = (self.millis(), self.replicas.held().count() as u64);
-        self.succession.health.note_cpu_time(now, cpu_time);
+    /// Several times a second. `own_delay` is as a lane's.
+    pub fn note_vitals(&mut self, own_delay: Millis, lanes: &[Vitals]) {
         // Until then it is slow because it replays its log.
         if self.steering.has_rejoined {
-            self.succession.health.observe(now, own_delay, lanes, copies);
+            self.succession.health.observe(self.millis(), own_delay, lanes);
         }
-        self.succession.health.is_resting()
     }
 
     /// What one space may store from now on.
@@ -308,9 +304,13 @@ impl<E: Engine> StoreHost<E> {
             let is_open = self.readings.iter().all(|lane| lane.shards.iter().any(|part| part.0 == group));
             is_open.then_some((group, stats.spaces_to_reencrypt))
         };
-        let most_leads = self.succession.health.most_leads();
-        // No leader carries out an order to hand a slow store a shard, and it may stay slow for good.
-        let is_slow = self.replicas.reluctance() == Reluctance::Slow;
+        // No leader carries out an order to hand a reluctant store a shard, and it may stay so for good.
+        let is_reluctant = self.replicas.reluctance() != Reluctance::Willing;
+        let appetite = self.succession.health.appetite().max(if is_reluctant {
+            Appetite::Sated
+        } else {
+            Appetite::Willing
+        });
         let own = Counters { rollbacks_noticed: self.rollbacks_noticed, ..Counters::default() };
         StoreReadings {
             activity: Activity {
@@ -319,16 +319,18 @@ impl<E: Engine> StoreHost<E> {
                 led: groups.iter().filter(|group| group.role == Role::Leader).filter_map(report).collect(),
                 awaited: groups.iter().flat_map(|group| group.awaited.iter().copied()).collect(),
                 stopping: self.succession.is_stopping(),
-                most_leads: if is_slow { Some(0) } else { most_leads },
                 room: self.room,
                 spaces_to_reencrypt: stats.iter().filter_map(to_reencrypt).collect(),
                 start_number: self.replicas.start_number(),
+                remarks: Remarks { stalls: self.replicas.stalls(), ..Remarks::default() },
                 ..Activity::default()
-            },
+            }
+            .with_appetite(appetite),
+            orders: self.steering.orders.clone(),
             counters: self.readings.iter().fold(own, |sum, lane| sum + lane.counters),
             shards,
             delay: self.succession.health.delay(),
-            is_wary: most_leads.is_some(),
+            is_wary: appetite != Appetite::Willing,
             is_disk_stuck: self.replicas.is_disk_stuck(),
             sync_wait: self.replicas.sync_wait(),
             copy_lags: self.replicas.copy_lags(),
@@ -395,10 +397,11 @@ impl<E: Engine> StoreHost<E> {
         for (shard, to) in self.succession.tick(now, &|shard| self.replicas.successors(shard)) {
             self.replicas.transfer(shard, to).ok();
         }
-        let health = &self.succession.health;
+        let is_starved =
+            self.delegated.is_empty() && self.succession.health.appetite() == Appetite::Overloaded;
         self.replicas.set_reluctance(if self.succession.is_stopping() {
             Reluctance::Unable
-        } else if health.is_resting() && !health.is_calm() {
+        } else if is_starved {
             Reluctance::Slow
         } else {
             Reluctance::Willing

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewell_control::Activity;
+use tidewell_control::{Activity, OrderCounts};
 use tidewell_model::message::ReadJob;
 use tidewell_model::{Message, Millis, NodeId};
 use tidewell_replica::{LogBatch, SnapshotJob};
@@ -68,7 +68,9 @@ pub struct StoreReadings {
     pub arriving_leaderless: u64,
     /// How long work waits in its queues.
     pub delay: Millis,
-    /// It lags, or has lately done so.
+    /// Those that it has given as the controller.
+    pub orders: OrderCounts,
+    /// It wants no further shard to lead.
     pub is_wary: bool,
     pub is_disk_stuck: bool,
     pub sync_wait: Millis,

@@ -56,8 +56,6 @@ impl Vitals {
 
 #[derive(Debug, Default)]
 pub struct Watchdog {
-    /// The node is idle only because it has lagged, so it has no room for others' leases.
-    pub is_resting: bool,
     looked_at: Millis,
     awake_since: Millis,
 }
@@ -75,7 +73,7 @@ impl Watchdog {
     pub fn beat(&mut self, now: Millis, boot: BootId, threads: &[Vitals], stopping: bool) -> Beat {
         Beat {
             boot,
-            busy_permille: if self.is_resting { 1_000 } else { Vitals::mean(threads, |it| it.busy_permille) },
+            busy_permille: Vitals::mean(threads, |it| it.busy_permille),
             queue_wait: threads.iter().map(|thread| thread.queue_wait).max().unwrap_or(0),
             draining: self.is_stuck(now, threads) || stopping,
         }

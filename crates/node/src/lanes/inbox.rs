@@ -138,10 +138,6 @@ impl Lanes {
         self.watchdog.lock().is_stuck(self.clock.now().mono, &self.vitals())
     }
 
-    pub fn set_resting(&self, is_resting: bool) {
-        self.watchdog.lock().is_resting = is_resting;
-    }
-
     pub fn vitals(&self) -> Vec<Vitals> {
         self.threads.iter().map(|thread| thread.readings.lock().0).collect()
     }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tidewell_control::{Activity, Member, MemberAction, Seed};
+use tidewell_control::{Member, MemberAction, Seed};
 use tidewell_model::cluster::{MapChange, NodeInfo, Question};
 use tidewell_model::{BootId, Millis, Now};
 use tokio::sync::mpsc;
@@ -82,6 +82,7 @@ impl MembershipTask {
     pub async fn run(mut self, switchboard: Arc<Switchboard>, clock: Clock) -> anyhow::Result<()> {
         let mut ticks = switchboard.parts().transport.ticks();
         self.seeds.own().for_each(|index| self.seeds.find(&switchboard, index));
+        let cores = std::thread::available_parallelism().map_or(1, |it| it.get() as u16);
         let mut crowding = Crowding::over(Duration::from_secs(1));
         loop {
             for action in self.member.take_actions() {
@@ -108,8 +109,10 @@ impl MembershipTask {
                 Some(Input::Ask(question, asker)) => self.ask(now, question, asker),
                 None => self.questions.retain(|_, asker| asker.is_waiting()),
             }
-            let busy = (1e3 * crowding.at(Duration::from_millis(now))) as u16;
-            self.member.tick(now, || Activity { busy, ..switchboard.parts().duty.activity() });
+            let shares = crowding.at(Duration::from_millis(now));
+            self.member.tick(now, || {
+                switchboard.parts().duty.activity().with_cores(cores, shares.pressing, shares.own)
+            });
             self.shared.is_cut_off.store(self.member.is_cut_off(now), Ordering::Relaxed);
             if !self.shared.has_map() || self.shared.is_cut_off() {
                 self.seeds.follow_names(now, &switchboard);

@@ -40,7 +40,7 @@ use crate::stop::Stop;
 use crate::switchboard::Switchboard;
 use crate::test_engine::Fakes;
 use crate::time_slice;
-use crate::usage::{process_cpu_time, thread_cpu_time};
+use crate::usage::thread_cpu_time;
 
 const READINGS_INTERVAL: Millis = 200;
 
@@ -196,11 +196,7 @@ impl Driver {
                 vitals_at = ended + vitals::INTERVAL;
                 crate::allocator::renew_spares();
                 let (lanes, delay) = (&self.switchboard.parts().duty.lanes, std::mem::take(&mut delay));
-                lanes.set_resting(self.host.note_vitals(
-                    delay.as_millis() as Millis,
-                    process_cpu_time(),
-                    &lanes.vitals(),
-                ));
+                self.host.note_vitals(delay.as_millis() as Millis, &lanes.vitals());
                 if self.host.has_let_go() {
                     lanes.begin_stopping();
                 }

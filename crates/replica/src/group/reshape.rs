@@ -126,6 +126,8 @@ impl<T> Group<T> {
             return Ok(());
         }
         if !self.successors(context, 0).any(|voter| voter == to) {
+            // Only heartbeats can show that it has become willing.
+            self.wake(context);
             return Err(Refused::TooFewVoters);
         }
         self.begin_handover(context, to);

@@ -69,7 +69,7 @@ impl Duty {
         let after = |patience: Duration| self.port.world.elapsed() + (patience.as_millis() as Millis).max(1);
         let Some(store) = &mut self.store else { return Ok(after(patience)) };
         let (store_wakes_at, news) = store.work(self.lanes.is_stuck())?;
-        self.lanes.watchdog.is_resting = store.note_vitals(&self.lanes.vitals());
+        store.note_vitals(&self.lanes.vitals());
         self.lanes.draining = store.has_let_go();
         news.iter().for_each(|(_, news)| self.port.world.network().audit.read_news(&news.items));
         if news.iter().flat_map(|(_, news)| &news.items).any(|item| matches!(item, Item::Split(..))) {
@@ -83,8 +83,12 @@ impl Duty {
 
     pub fn activity(&self) -> Activity {
         let of_store = self.store.as_ref().map(SimStore::activity);
-        let busy = (1e3 * self.port.crowding().unwrap_or(0.0)) as u16;
-        Activity { busy, ..Activity::of_node(of_store, self.lanes.leases(), self.lanes.draining) }
+        let busy = self.port.crowding().unwrap_or(0.0);
+        Activity::of_node(of_store, self.lanes.leases(), self.lanes.draining).with_cores(
+            1,
+            (busy + self.port.conditions().neighbours_share).min(1.0),
+            busy,
+        )
     }
 
     /// Begins to hand leaderships and leases over to other nodes.

@@ -28,6 +28,10 @@ pub struct Conditions {
     pub stalls_at_a_split: bool,
     /// It gets too little CPU time.
     pub is_starved: bool,
+    /// Of its core's time, which leaves it enough.
+    pub neighbours_share: f32,
+    /// Its disk is down to the reserve.
+    pub is_nearly_full: bool,
     pub clock_error_ms: i64,
     /// Time for which the machine was suspended, which its monotonic clock has not counted.
     pub slept: Millis,

@@ -42,7 +42,7 @@ struct Thread {
 pub struct SimLanes {
     port: Arc<Port>,
     threads: Vec<Thread>,
-    pub watchdog: Watchdog,
+    watchdog: Watchdog,
     pub draining: bool,
 }
 

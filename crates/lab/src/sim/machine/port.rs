@@ -77,7 +77,9 @@ impl Port {
 
     /// How long its threads say that their rounds take.
     pub fn delay(&self) -> Millis {
-        if self.is_weak() { 100 } else { 0 }
+        let backlog =
+            self.world.network().hosts.as_ref().map(|it| it.core(self.me).backlog(self.world.elapsed()));
+        backlog.unwrap_or(0) + if self.is_weak() { 100 } else { 0 }
     }
 
     /// The share of the time in which its lanes work or wait for a core. `None` where it is not simulated.

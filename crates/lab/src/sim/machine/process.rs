@@ -64,6 +64,7 @@ impl Process {
         let gateway = Gateway::new(config, port.clone(), Registry::default());
         let saved = Atlas::from_bytes(&disk.map.lock()).unwrap_or_default();
         let mut member = Member::new(info.clone(), seeds.len(), saved, false, boot);
+        member.shards_per_store = world.knobs.placement.shards_per_store;
         world.network().wear(info.id(), member.badge());
         hardware.conditions.lock().retired |= member.is_fenced();
         seeds

@@ -260,6 +260,7 @@ impl SimStore {
         self.start(work);
         if self.readings_at.is_some_and(|at| at <= now) {
             self.readings_at = Some(now + READINGS_INTERVAL);
+            self.host.set_room(self.port.conditions().is_nearly_full.then_some(0));
             self.publish_readings();
         }
         Ok((
@@ -272,8 +273,8 @@ impl SimStore {
         self.host.begin_stopping();
     }
 
-    pub fn note_vitals(&mut self, lanes: &[Vitals]) -> bool {
-        self.host.note_vitals(0, Duration::ZERO, lanes)
+    pub fn note_vitals(&mut self, lanes: &[Vitals]) {
+        self.host.note_vitals(0, lanes);
     }
 
     pub fn has_let_go(&self) -> bool {

@@ -130,13 +130,7 @@ impl Knobs {
             paused_runs: one_of(rng, [1, 3, 32]),
             preempt_percent: one_of(rng, [0, 0, 5, 30]),
             steps_per_round: one_of(rng, [1, 4, 64]),
-            placement: Policy {
-                replace_after: one_of(rng, [1_500, 4_000, 12_000]),
-                outage_grace: 5_000,
-                rest: one_of(rng, [0, 2_000]),
-                split_bytes: one_of(rng, [4 << 10, 64 << 10, 4 << 30]),
-                split_load: one_of(rng, [2, 1_000]),
-            },
+            placement: draw_placement(rng),
             refuses_connections: rng.random(),
             late_lanes_percent: one_of(rng, [0, 0, 10, 50]),
             quick_loads_percent: one_of(rng, [0, 50, 100]),
@@ -263,6 +257,14 @@ impl Knobs {
     pub fn has(&self, fault: Kind) -> bool {
         self.faults.iter().any(|&(kind, _)| kind == fault)
     }
+}
+
+fn draw_placement(rng: &mut impl Rng) -> Policy {
+    let (replace_after, rest) = (one_of(rng, [1_500, 4_000, 12_000]), one_of(rng, [0, 2_000]));
+    let (split_bytes, lasting) = (one_of(rng, [4 << 10, 64 << 10, 4 << 30]), one_of(rng, [1_000, 120_000]));
+    // Shards that split early become many anyway.
+    let shards_per_store = if split_bytes == 4 << 30 && rest > 0 { 8 } else { 2 };
+    Policy { replace_after, outage_grace: 5_000, rest, lasting, split_bytes, shards_per_store }
 }
 
 fn one_of<T: Copy, const N: usize>(rng: &mut impl Rng, choices: [T; N]) -> T {

@@ -1,6 +1,6 @@
-//! Planned changes of leader: for an order, before a stop, or because this node lags.
+//! Planned changes of leader: for an order, or before a stop.
 //!
-//! A node that stops or lags asks the other copies for their room, and makes its `choice`. For any move, the lanes then name
+//! A node that stops asks the other copies for their room, and makes its `choice`. For any move, the lanes then name
 //! what the shard's busy spaces use, and the successor loads that (`warming`) while this node goes on leading. Last, the
 //! attempts at programs' requests end, whose answers no successor would get. Each step has
 //! a deadline, after which the move goes ahead without it. See `journal/warm-moves.md`.
@@ -14,10 +14,11 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use tidewell_control::Appetite;
 use tidewell_model::succession::{Room, SuccessionMessage, WorkingSet};
 use tidewell_model::{Leadership, Millis, Name, NodeId, ShardId, mark};
 
-use self::choice::{Candidate, Need, choose};
+use self::choice::{Candidate, choose};
 use self::warming::Warming;
 pub use self::warming::Warmup;
 use super::delegation::Session;
@@ -29,7 +30,6 @@ const ROOM_LASTS: Millis = 1_000;
 /// How long a successor gets to warm up.
 const WARMING_FOR_AN_ORDER: Millis = 8_000;
 const WARMING_BEFORE_A_STOP: Millis = 5_000;
-const WARMING_WHILE_LAGGING: Millis = 250;
 /// How long attempts at requests get to end, within those times.
 pub(super) const WINDING_DOWN: Millis = 3_000;
 /// A move that has not come about this long after that is given up.
@@ -130,6 +130,7 @@ impl Succession {
 
     pub fn on_end(&mut self, shard: ShardId) {
         self.led.remove(&shard);
+        self.health.on_handover();
         self.coming.remove(&shard);
         self.warming.call_off(shard);
     }
@@ -151,8 +152,8 @@ impl Succession {
             coming_load: self.coming.values().map(|(load, _)| load).sum(),
             leads,
             delay: self.health.delay(),
-            is_calm: self.health.is_calm(),
-            is_wary: self.health.most_leads().is_some_and(|most| leads >= most),
+            is_calm: self.health.appetite() == Appetite::Willing,
+            is_wary: self.health.appetite() == Appetite::Overloaded,
         }
     }
 
@@ -197,7 +198,7 @@ impl Succession {
         } else if moving.lanes_to_hear == 0 {
             let (to, mut spaces) = (moving.to, std::mem::take(&mut moving.spaces));
             spaces.sort_by_key(|set| Reverse(set.activity));
-            let (load, is_suspect) = (self.load_of(shard), self.health.most_leads().is_some());
+            let (load, is_suspect) = (self.load_of(shard), false);
             self.outgoing
                 .push((to, SuccessionMessage::Prepare { shard, leadership, load, is_suspect, spaces }));
         }
@@ -315,16 +316,15 @@ impl Succession {
                 self.due_moves.push(session);
             }
         }
-        let has_load = || self.led.keys().any(|&shard| self.load_of(shard) > 0);
-        if self.is_stopping() || self.health.may_come_to_lag() && has_load() {
-            self.find_successors(now, successors);
+        if let Some(since) = self.stopping_since {
+            self.find_successors(now, since, successors);
         }
         let due = self.led.iter().filter(|(_, led)| now >= led.moves_at());
         due.filter_map(|(&shard, led)| Some((shard, led.moving.as_ref().filter(|it| it.is_own)?.to)))
             .collect()
     }
 
-    fn find_successors(&mut self, now: Millis, successors: Successors<'_>) {
+    fn find_successors(&mut self, now: Millis, since: Millis, successors: Successors<'_>) {
         let staying = self.led.iter().filter(|(_, led)| led.moving.as_ref().is_none_or(|it| !it.is_own));
         let candidate =
             |(&shard, _)| Candidate { shard, load: self.load_of(shard), successors: successors(shard) };
@@ -337,22 +337,11 @@ impl Succession {
             self.outgoing.extend(others.iter().map(|&node| (node, SuccessionMessage::AskForRoom)));
         }
         let has_heard_all = others.iter().all(|node| self.rooms.contains_key(node));
-        let (need, ready_at) = match self.stopping_since {
-            Some(since) if has_heard_all || now >= since + ASK_EVERY => {
-                (Need::Stopping, since + WARMING_BEFORE_A_STOP)
+        if has_heard_all || now >= since + ASK_EVERY {
+            for (shard, to) in choose(self.room(), shards, &mut self.rooms) {
+                self.begin_move(shard, to, true, since + WARMING_BEFORE_A_STOP);
             }
-            None if self.health.lags() => (Need::Lagging, now + WARMING_WHILE_LAGGING),
-            _ => return,
-        };
-        let (own, count) = (self.room(), shards.len());
-        let moves = choose(need, own, shards, &mut self.rooms);
-        if need != Need::Stopping && !moves.is_empty() {
-            mark!("a store that lags hands shards over");
-            let (delay_ms, shards) = (self.health.delay(), moves.len());
-            tracing::warn!(delay_ms, shards, "this node lags, and hands shards to copies that have room");
-            self.health.on_shed((count - moves.len()) as u64);
         }
-        moves.into_iter().for_each(|(shard, to)| self.begin_move(shard, to, true, ready_at));
     }
 
     pub fn take_outgoing(&mut self, now: Millis) -> impl Iterator<Item = (NodeId, SuccessionMessage)> {

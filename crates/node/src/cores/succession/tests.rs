@@ -10,8 +10,6 @@ const STEP: Millis = 50;
 struct Trio {
     now: Millis,
     nodes: [Succession; 3],
-    delays: [Millis; 3],
-    cpu_permille: u16,
     is_disk_stuck: bool,
     /// Each shard that was warmed, and where.
     warmed: Vec<(ShardId, usize)>,
@@ -21,8 +19,8 @@ struct Trio {
 impl Trio {
     /// Node n leads the shards n and n + 3.
     fn new() -> Self {
-        let (nodes, (delays, warmed, moved)) = ([(); 3].map(|()| Succession::new(1)), Default::default());
-        let mut trio = Self { now: 0, nodes, delays, cpu_permille: 200, is_disk_stuck: false, warmed, moved };
+        let (nodes, (warmed, moved)) = ([(); 3].map(|()| Succession::new(1)), Default::default());
+        let mut trio = Self { now: 0, nodes, is_disk_stuck: false, warmed, moved };
         (0..6).for_each(|shard| trio.lead(shard, shard as usize % 3));
         trio.run(10_000);
         trio
@@ -43,17 +41,10 @@ impl Trio {
 
     fn step(&mut self, me: usize) {
         let (now, node) = (self.now, &mut self.nodes[me]);
-        let busy_permille = if self.delays[me] > 0 { 1_000 } else { 200 * node.led.len() as u16 };
         node.health.observe(
             now,
             0,
-            &[Vitals {
-                delay: self.delays[me],
-                busy_permille,
-                cpu_permille: self.cpu_permille,
-                ..Vitals::default()
-            }],
-            6,
+            &[Vitals { busy_permille: 200 * node.led.len() as u16, ..Vitals::default() }],
         );
         node.set_loads(|_| 1_000);
         for session in std::mem::take(&mut node.surveys) {
@@ -84,75 +75,11 @@ impl Trio {
 }
 
 #[test]
-fn a_node_that_lags_hands_its_shards_to_warm_copies() {
+fn a_node_that_stops_hands_its_shards_to_warm_copies() {
     let mut trio = Trio::new();
-    trio.delays[0] = 80;
+    trio.nodes[0].begin_stopping(trio.now);
     assert_eq!(trio.run(2_500), [0, 3, 3]);
     assert_eq!(trio.moved, trio.warmed);
-}
-
-#[test]
-fn a_node_that_is_slow_for_its_own_work_keeps_its_shards() {
-    let mut trio = Trio { cpu_permille: 900, ..Trio::new() };
-    trio.delays[0] = 80;
-    assert_eq!(trio.run(60_000), [2; 3]);
-}
-
-#[test]
-fn small_machines_that_are_each_slow_for_a_second_now_and_then_keep_their_shards() {
-    let mut trio = Trio::new();
-    for slow in (0..3).cycle().take(30) {
-        trio.delays[slow] = 80;
-        trio.run(1_000);
-        trio.delays[slow] = 0;
-        trio.run(7_000);
-    }
-    assert_eq!(trio.moved, []);
-}
-
-#[test]
-fn a_taker_that_is_slow_in_turn_does_not_leave_all_shards_to_the_third() {
-    let mut trio = Trio::new();
-    trio.delays = [80, 0, 0];
-    assert_eq!(trio.run(2_500), [0, 3, 3]);
-    trio.delays = [0, 80, 0];
-    assert_eq!(trio.run(10_000), [0, 3, 3]);
-}
-
-#[test]
-fn a_busy_node_that_loses_its_cores_for_a_moment_keeps_its_shards() {
-    let mut trio = Trio { cpu_permille: 900, ..Trio::new() };
-    trio.delays[0] = 80;
-    for (cpu_permille, length) in [(900, 1_000), (250, 200)].repeat(2) {
-        trio.cpu_permille = cpu_permille;
-        assert_eq!(trio.run(length), [2; 3]);
-    }
-}
-
-#[test]
-fn nodes_that_all_lag_or_take_turns_at_it_keep_their_shards() {
-    let mut trio = Trio::new();
-    trio.delays = [80; 3];
-    trio.run(60_000);
-    for quick in (0..3).cycle().take(30) {
-        trio.delays = std::array::from_fn(|node| if node == quick { 0 } else { 80 });
-        trio.run(4_000);
-    }
-    assert_eq!(trio.moved, []);
-}
-
-#[test]
-fn a_shard_that_makes_any_leader_lag_is_not_passed_around() {
-    let mut trio = Trio { cpu_permille: 1_000, ..Trio::new() };
-    for _ in 0..10_000 {
-        trio.delays = trio.nodes.each_ref().map(|node| if node.led.contains_key(&0) { 80 } else { 0 });
-        trio.run(STEP);
-    }
-    assert!(
-        (0..6).all(|shard| trio.moved.iter().filter(|it| it.0 == shard).count() <= 1),
-        "{:?}",
-        trio.moved
-    );
 }
 
 #[test]

@@ -1,0 +1,65 @@
+//! What the planner remembers of a store from round to round. A new controller starts without it, which only delays or repeats a move.
+
+use tidewell_model::cluster_history::Reason;
+use tidewell_model::{BootId, Millis};
+
+use super::policy::Policy;
+use super::smoothed;
+use crate::protocol::{Activity, Appetite};
+
+/// A store that has been relieved gets its share back only while it is less busy than this.
+const ROOMY: f64 = 0.65;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Condition {
+    boot: BootId,
+    /// The share of the time in which its cores have lately been busy, and the share in which they ran this process.
+    pub busy: f64,
+    pub own_busy: f64,
+    /// For how much longer its queues have lately waited than not.
+    pub waited_for: Millis,
+    /// For how long it has wanted no further shard to lead.
+    pub sated_for: Millis,
+    pub full_for: Millis,
+    relieved_until: Option<Millis>,
+    /// One of its copies was stuck. Until then it gets a copy only if no other store can make up for a loss.
+    pub shunned_until: Millis,
+    /// It has had far less than its share of copies, and the moves that mend that have not ended.
+    pub is_filling: bool,
+}
+
+impl Condition {
+    pub fn observe(&mut self, elapsed: Millis, boot: BootId, activity: &Activity, policy: &Policy) {
+        let [busy, own_busy] = [activity.busy, activity.remarks.own_busy].map(|it| f64::from(it) / 1e3);
+        if self.boot != boot {
+            *self = Self { boot, busy, own_busy, is_filling: self.is_filling, ..Self::default() };
+        }
+        self.busy = smoothed(self.busy, busy, elapsed);
+        self.own_busy = smoothed(self.own_busy, own_busy, elapsed);
+        let appetite = activity.appetite();
+        self.waited_for = match appetite {
+            Appetite::Overloaded => (self.waited_for + elapsed).min(policy.lasting),
+            Appetite::Sated | Appetite::Willing => self.waited_for.saturating_sub(elapsed),
+        };
+        self.sated_for = if appetite == Appetite::Willing { 0 } else { self.sated_for + elapsed };
+        self.full_for = if activity.room == Some(0) { self.full_for + elapsed } else { 0 };
+    }
+
+    /// It has been relieved of work, and gets more only to relieve another.
+    pub fn is_relieved(&self, now: Millis) -> bool {
+        self.relieved_until.is_some_and(|until| now < until || self.busy > ROOMY)
+    }
+
+    /// An order takes a leadership or a copy from the store.
+    pub fn give_up(&mut self, now: Millis, reason: Reason, policy: &Policy) {
+        match reason {
+            Reason::Waiting => self.relieved_until = Some(now + policy.respite()),
+            Reason::Overload => {
+                self.relieved_until = Some(now + policy.respite());
+                self.waited_for = policy.lasting.saturating_sub(policy.rest);
+            }
+            Reason::Stuck => self.shunned_until = now + policy.respite(),
+            _ => {}
+        }
+    }
+}
