@@ -610,6 +610,7 @@ paths:
       parameters:
         - { name: prefix, in: query, schema: { type: string } }
         - { name: failing, in: query, schema: { type: boolean } }
+        - { name: reused, in: query, description: "Only spaces whose tenant is not 0, each with its `tenant`. A page may be empty though more follow", schema: { type: boolean } }
         - { name: order, in: query, description: "`attention` gives one page: failing spaces, then the busiest", schema: { enum: [name, attention] } }
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/limit"
@@ -636,6 +637,7 @@ paths:
                         pendingEvents: { $ref: "#/components/schemas/Count" }
                         eventsPerSecond: { type: number }
                         deleting: { type: boolean }
+                        tenant: { $ref: "#/components/schemas/Count" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/usage:
@@ -1090,6 +1092,7 @@ components:
         code: { type: string }
         message: { type: string }
         retryable: { type: boolean }
+        kept: { type: boolean, description: "The refusal is stored under the request's key, so no copy of the request has taken effect, or ever will" }
         stack: { type: string }
         reason: { type: string }
         data: {}

@@ -68,7 +68,10 @@ export interface HandlerContext<Config = Untyped> extends Context<Config> {
   /** Later reads in this run see it, through derived values too. */
   set<Value>(id: string, value: Value): void;
   delete(id: string): void;
-  /** Posts an event to `space/program/stream`, or to `program/stream` in this space. */
+  /**
+   * Posts an event to `space/program/stream`, or to `program/stream` in this space. Another space whose name has had
+   * an earlier tenant is written with its present one, as in `acme@7/inbox/add`.
+   */
   send(address: string, payload?: unknown, options?: SendOptions): void;
   /** Drops this program's delayed send with that key. */
   cancel(key: string): void;
@@ -161,10 +164,12 @@ export type HttpReply<ReplyContext = Untyped> =
       context: ReplyContext;
       status: number;
       headers: Record<string, string>;
-      /** The text. It is missing only if the type is a binary one and the bytes do not decode. */
+      /** The text. It is missing only if it is `withheld`, or if the type is a binary one and the bytes do not decode. */
       body: Untyped;
       /** All the bytes, if they do not decode or their type is a binary one. */
       bodyBase64?: string;
+      /** A restore or a loss of power came while the request waited. Its headers and body could quote a lost secret, and are left out. */
+      withheld?: true;
       error?: undefined;
     }
   | { context: ReplyContext; error: EventError };

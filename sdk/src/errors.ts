@@ -13,16 +13,19 @@ export class TidewellError extends Error {
   }
 }
 
-/**
- * This call was refused, and changed nothing. If you gave it a `key`, an attempt under that key by
- * another client or process, or by a call that is still under way, may yet take effect.
- */
+/** The call was refused, and repeating it as it is will not help. Unless `mayHaveTakenEffect`, it has changed nothing. */
 export class RequestError extends TidewellError {
   override name = "RequestError";
 
   constructor(
     readonly status: number,
     { code, message }: { code: string; message: string },
+    /**
+     * The refusal of a write is not stored under its key, so it holds only for the copy that met it. A browser or a
+     * proxy may have sent another copy before. If you make the write again, use the same `key`.
+     */
+    readonly mayHaveTakenEffect = false,
+    readonly key: string | undefined = undefined,
   ) {
     super(code, message);
   }

@@ -1,9 +1,9 @@
 // Requests, repeated from node to node.
 //
 // Every request is a read or carries an idempotency key, so repeating it is always safe. A
-// `RequestError` promises that the call changed nothing, so once an attempt has gone unanswered, a
-// refusal that was made without looking at the key is reported as an unknown outcome instead. That
-// also holds for this client's other calls under the same key.
+// refusal says that a write changed nothing only if it is stored under the key. Once an attempt is known
+// to have gone unanswered, any other is reported as an unknown outcome instead. That also holds for this
+// client's other calls under the same key.
 
 import { type Answer, hasExpiredOnTheWay, mayFindRoomLater, verdictOf } from "./answers.js";
 import { type Carrier, LONGEST_SHARED_BODY, type Request } from "./carrier.js";
@@ -55,7 +55,7 @@ export interface Terms {
 const DEFAULT_TIMEOUT_MS = 30_000;
 /** A call that is moved more often may itself be what keeps its node from being heard. */
 const MOST_MOVES = 2;
-/** Refusals that the key's record settles, so that an earlier attempt which arrives late gets them too. */
+/** Refusals that the key's record always settles. From version 6 on, nodes mark these and others as `kept`. */
 const SETTLED_BY_KEY = ["version_mismatch", "key_reused"];
 /** What a node means by `Retry-After`, which a WebSocket does not carry. */
 const PLACE_FOR_A_TOKEN_MS = 1000;
@@ -249,12 +249,14 @@ export class Transport {
           needsDate = answer.date === undefined;
           if (needsDate || redate(request, answer)) continue;
         }
-        if (answer.status !== 401) throw finalRefusal(answer);
+        const { kept, code } = answer.body?.error ?? {};
+        const openKey = kept || SETTLED_BY_KEY.includes(code) ? undefined : request.key;
+        if (answer.status !== 401) throw finalRefusal(answer, openKey);
         rebuffs ??= new Rebuffs(this.nodes, this.tokens);
         // A token that grew old in a queue or on a slow link says nothing of the next.
         if (Date.now() >= renewAt) rebuffs.allowRenewal();
         const next = rebuffs.add(url, token);
-        if (next === "final") throw finalRefusal(answer);
+        if (next === "final") throw finalRefusal(answer, openKey);
         if (next === "renew") continue;
       } else {
         rebuffs?.allowRenewal();
@@ -296,8 +298,8 @@ function redate(request: Request, { date = "" }: Answer): boolean {
   return true;
 }
 
-function finalRefusal({ status, body }: Answer): RequestError {
-  const error = refusal(status, body?.error);
+function finalRefusal({ status, body }: Answer, openKey?: string): RequestError {
+  const error = refusal(status, body?.error, openKey);
   finalRefusals.add(error);
   return error;
 }

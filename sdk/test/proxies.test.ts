@@ -6,7 +6,6 @@ import { type AddressInfo, createServer, type Socket } from "node:net";
 import { join } from "node:path";
 import { after, type TestContext, test } from "node:test";
 import { Admin, signToken } from "tidewell/server";
-import { knownIssue } from "./known-issue.js";
 import { startNginx } from "./nginx.js";
 import { Cluster, ENV, eventually, FORBIDDEN, ROOT, Service } from "./support.js";
 
@@ -132,7 +131,7 @@ test("a full space leaves the application's own key open", async (t) => {
   await client.put("a", 1, { key: "k" });
 });
 
-knownIssue("known_issue_a_deleted_spaces_refusal_of_a_hidden_copy_looks_final", /took effect/, async () => {
+test("only a refusal that is stored under the key says that a write changed nothing", async () => {
   const admin = new Admin({ url: cluster.nodes.map((it) => it.url), token: cluster.token });
   const space = await cluster.space();
   const client = cluster.client(space, {
@@ -141,8 +140,16 @@ knownIssue("known_issue_a_deleted_spaces_refusal_of_a_hidden_copy_looks_final", 
       return fetch(url, init);
     },
   });
-  const { name } = await client.put("a", 1).catch((it) => it);
-  assert.notEqual(name, "RequestError", "a refused write took effect");
+  await assert.rejects(client.put("a", 1, { key: "k" }), {
+    code: "wrong_tenant",
+    mayHaveTakenEffect: true,
+    key: "k",
+  });
+  const plain = cluster.client(await cluster.space());
+  await assert.rejects(plain.program("absent").post("add", 1), {
+    code: "not_found",
+    mayHaveTakenEffect: false,
+  });
 });
 
 for (const fate of ["closes", "ignores"]) {

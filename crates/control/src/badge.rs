@@ -68,6 +68,10 @@ pub enum Objection {
 }
 
 impl Badge {
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.cluster
+    }
+
     pub fn to_bytes(&self) -> Vec<u8> {
         postcard::to_stdvec(&(self, Packed::of(&self.fences))).expect("a badge encodes into memory")
     }

@@ -23,6 +23,11 @@ pub trait Backend: Send + Sync + 'static {
         Versions::OF_THIS_RELEASE.newest
     }
 
+    /// The cluster's, once it has version 6, and so a signing key of its own.
+    fn id_for_tokens(&self) -> Option<tidewell_model::cluster::ClusterId> {
+        None
+    }
+
     /// From the cached map.
     fn name_of(&self, node: NodeId) -> Option<Name>;
 

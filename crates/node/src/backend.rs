@@ -64,6 +64,11 @@ impl Backend for NodeBackend {
         self.switchboard.parts().membership.version()
     }
 
+    fn id_for_tokens(&self) -> Option<tidewell_model::cluster::ClusterId> {
+        let id = self.switchboard.parts().membership.badge().cluster();
+        id.filter(|_| self.version() >= tidewell_model::version::SIXTH)
+    }
+
     fn url_of_other(&self, node: NodeId) -> Option<tidewell_model::Text> {
         (node != self.me).then(|| self.switchboard.parts().membership.url_of(node))?
     }

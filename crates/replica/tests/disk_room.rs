@@ -64,7 +64,7 @@ fn each_step_of_a_wipe_waits_for_its_room() {
 }
 
 #[test]
-fn known_issue_plain_rows_stay_in_an_upgraded_folder_that_has_no_room() {
+fn the_wipe_of_an_upgraded_folder_waits_for_room() {
     let folder = tempfile::tempdir().unwrap();
     let (path, disk) = (folder.path(), filled_disk(folder.path()));
     fs::write(path.join("UNWIPED"), "").unwrap();

@@ -2,12 +2,13 @@
 
 use serde::Deserialize;
 use tidewell_model::cluster::Role;
-use tidewell_model::version::Versions;
+use tidewell_model::version::{Version, Versions};
 
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Cluster {
     pub id: Option<String>,
+    pub version: Version,
     pub nodes: Vec<Node>,
     pub under_replicated: u64,
 }

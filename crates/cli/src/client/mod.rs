@@ -308,6 +308,7 @@ impl Client {
             bytes: Vec::new(),
             stream: None,
             is_open: false,
+            is_for_one_copy: false,
             is_from_node: false,
             date: header("date").and_then(|date| DateTimeParser::new().parse_timestamp(date).ok()),
         };
@@ -322,6 +323,7 @@ impl Client {
         }
         reply.is_from_node = reply.fits(request, header("content-type").unwrap_or_default());
         // Proxies send a request again unasked when a connection breaks, so this may be the refusal of a second copy.
+        reply.is_for_one_copy = request.key.is_some() && reply.may_differ_between_copies();
         reply.is_open = request.key.is_some()
             && (reply.is_of_a_full_space()
                 || status == 401

@@ -27,6 +27,8 @@ pub struct Reply {
     pub stream: Option<Arriving>,
     /// It refuses a write, but an attempt that got no answer may take effect all the same.
     pub is_open: bool,
+    /// It refuses a write, and holds only for this copy of it: a proxy may have sent another before.
+    pub(super) is_for_one_copy: bool,
     /// A proxy's own page may have any status, whatever the node has done.
     pub(super) is_from_node: bool,
     pub(super) date: Option<Timestamp>,
@@ -79,6 +81,12 @@ impl Reply {
         self.status == 413 && self.parse::<Failure>().is_ok_and(|body| body.error.retryable)
     }
 
+    /// Whether it goes by a token or by the cluster's state, and is not stored under the request's key.
+    pub(super) fn may_differ_between_copies(&self) -> bool {
+        matches!(self.status, 401 | 403 | 404 | 409 | 413)
+            && self.parse::<Failure>().is_ok_and(|body| !body.error.kept)
+    }
+
     pub(super) fn is_too_large_for_a_proxy(&self) -> bool {
         self.status == 413 && !self.is_from_node
     }
@@ -88,7 +96,13 @@ impl Reply {
         let error = match self.status {
             _ if !self.is_from_node => anyhow::Error::msg(self.strangeness()),
             ..300 => return Ok(self),
-            _ => self.parse::<Failure>().map_or_else(|error| error, |body| body.error.into()),
+            _ => self.parse::<Failure>().map_or_else(
+                |error| error,
+                |body| {
+                    Refusal { may_have_taken_effect: self.is_for_one_copy && !self.is_open, ..body.error }
+                        .into()
+                },
+            ),
         };
         Err(if self.is_open { error.context(NoAnswer) } else { error })
     }
@@ -106,6 +120,10 @@ pub struct Refusal {
     pub message: String,
     #[serde(default)]
     pub retryable: bool,
+    #[serde(default)]
+    kept: bool,
+    #[serde(skip)]
+    may_have_taken_effect: bool,
     pub stack: Option<String>,
     pub file: Option<String>,
     pub line: Option<u32>,
@@ -126,7 +144,11 @@ impl Display for Refusal {
             ("forbidden", _) if self.message.starts_with("the program ") => Ok(()),
             ("unauthorized" | "forbidden", _) => f.write_str("; `tidewell token` signs tokens"),
             _ => Ok(()),
+        }?;
+        if self.may_have_taken_effect {
+            f.write_str("\nIf a proxy has sent this write twice, its first copy may have taken effect")?;
         }
+        Ok(())
     }
 }
 

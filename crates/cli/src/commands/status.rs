@@ -25,8 +25,8 @@ pub struct Status {
 
 #[derive(Deserialize)]
 struct Cluster {
-    /// `None` from a release before 0.4.0.
-    version: Option<Version>,
+    id: Option<String>,
+    version: Version,
     nodes: Vec<Node>,
     shards: u64,
     groups: u64,
@@ -96,7 +96,7 @@ fn print_cluster(client: &Client, cluster: Cluster) -> Result<()> {
                 versions,
             ]
         };
-    let version = cluster.version.map(|version| describe_version(version, &cluster.nodes));
+    let version = describe_version(cluster.version, &cluster.nodes);
     output::table([head].into_iter().chain(cluster.nodes.into_iter().map(row)))?;
     let Cluster { shards, groups, short, unreported, changing, .. } = cluster;
     let unreported = if unreported > 0 { format!("{unreported} unreported, ") } else { String::new() };
@@ -104,7 +104,8 @@ fn print_cluster(client: &Client, cluster: Cluster) -> Result<()> {
         "\n{groups} groups ({shards} shards and the control group), {short} without three current copies, \
          {unreported}{changing} being split or moved"
     ))?;
-    version.map_or(Ok(()), output::line)?;
+    cluster.id.map_or(Ok(()), |id| output::line(format!("Cluster id {id}")))?;
+    output::line(version)?;
     output::line(cluster.secret.message)?;
     if awaited.is_empty() {
         return Ok(());

@@ -6,13 +6,17 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::ArgGroup;
 use serde_json::json;
-use tidewell_gateway::{Claims, Rights};
+use tidewell_gateway::{Claims, Rights, TokenKey};
 use tidewell_model::{Name, Tenant};
+use ureq::http::Method;
 
-use crate::client::Client;
+use crate::client::cluster::Cluster;
+use crate::client::{Client, Request};
 use crate::local::{self, Folder};
 use crate::output;
 use crate::signing::{expiry, read_key, this_second};
+
+const TRIAL_LASTS: Duration = Duration::from_secs(3_600);
 
 #[derive(clap::Args)]
 #[command(group(ArgGroup::new("kind").required(true).args(["space", "admin", "signing_key"])))]
@@ -45,6 +49,10 @@ pub struct Token {
     /// The secret of a real cluster, in place of --dir
     #[arg(long, value_name = "FILE", conflicts_with = "dir")]
     secret_file: Option<PathBuf>,
+    /// Sign with the own key of the cluster with this id, which `tidewell status` shows. After a whole restore, the
+    /// spaces that the backup lacked take no other [default: that of the local cluster, if the space needs it]
+    #[arg(long, value_name = "ID", value_parser = cluster_id)]
+    cluster: Option<String>,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -57,34 +65,58 @@ impl Token {
             None => read_key(&Folder::new(&self.dir)?.secret_path())
                 .context("give the --dir of `tidewell cluster up`, or a cluster's --secret-file")?,
         };
+        let key = self.cluster.as_ref().map(|id| key.of_cluster(id)).unwrap_or(key);
         if self.signing_key {
             let json = json!({ "signingKey": key.reveal() }).to_string();
             return output::line(if self.json { &json } else { key.reveal() });
         }
         let expires_at = expiry(self.expires)?;
-        let token = key.sign(&match (&self.space, &self.user, &self.can) {
+        let token = match (&self.space, &self.user, &self.can) {
             (Some(space), Some(user), Some(can)) => {
-                Claims::user(space.clone(), user, can.clone(), expires_at)
-                    .map_err(anyhow::Error::msg)?
-                    .for_tenant(self.tenant.map_or_else(|| self.local_tenant(space), Ok)?)
-                    .issued_at(this_second()?)
+                let (tenant, key) = match self.tenant {
+                    Some(tenant) => (tenant, key),
+                    None => self.ask_local_cluster(space, key)?,
+                };
+                let claims = Claims::user(space.clone(), user, can.clone(), expires_at);
+                key.sign(&claims.map_err(anyhow::Error::msg)?.for_tenant(tenant).issued_at(this_second()?))
             }
-            _ if self.admin => Claims::admin(expires_at),
+            _ if self.admin => key.sign(&Claims::admin(expires_at)),
             _ => anyhow::bail!("give --space, --user and --can"),
-        });
+        };
         output::line(if self.json { json!({ "token": token, "exp": expires_at }).to_string() } else { token })
     }
 
-    fn local_tenant(&self, space: &Name) -> Result<Tenant> {
+    /// The space's tenant, and the key that it takes.
+    fn ask_local_cluster(&self, space: &Name, key: TokenKey) -> Result<(Tenant, TokenKey)> {
         if self.secret_file.is_some() {
-            return Ok(0);
+            return Ok((0, key));
         }
-        match Folder::new(&self.dir)?.read_cluster_file() {
-            Ok(cluster) if cluster.nodes.iter().any(|node| node.is_running()) => {
-                let tenant = Client::new(cluster.urls(), &cluster.token)?.present_tenant(space);
-                tenant.context("the cluster does not say which tenant the space has; give --tenant")
-            }
-            _ => Ok(0),
+        let cluster = match Folder::new(&self.dir)?.read_cluster_file() {
+            Ok(cluster) if cluster.nodes.iter().any(|node| node.is_running()) => cluster,
+            _ => return Ok((0, key)),
+        };
+        let admin = Client::new(cluster.urls(), &cluster.token)?;
+        let tenant = admin
+            .present_tenant(space)
+            .context("the cluster does not say which tenant the space has; give --tenant")?;
+        let rights = "operate".parse().expect("it is a right");
+        let trial =
+            Claims::user(space.clone(), "trial", rights, expiry(TRIAL_LASTS)?).map_err(anyhow::Error::msg)?;
+        let trial =
+            Client::new(cluster.urls(), &key.sign(&trial.for_tenant(tenant).issued_at(this_second()?)))?;
+        let is_refused = || {
+            anyhow::Ok(trial.send(&Request::new(Method::GET, format!("/v1/spaces/{space}")))?.status == 401)
+        };
+        if self.cluster.is_some() || !is_refused()? {
+            return Ok((tenant, key));
         }
+        let Cluster { id, .. } = admin.call(&Request::new(Method::GET, "/v1/cluster"))?.parse()?;
+        Ok((tenant, key.of_cluster(&id.context("the cluster has no id")?)))
     }
+}
+
+fn cluster_id(text: &str) -> Result<String> {
+    let is_id = text.len() == 16 && text.bytes().all(|it| it.is_ascii_hexdigit());
+    anyhow::ensure!(is_id, "a cluster's id has 16 hexadecimal digits, as `tidewell status` shows it");
+    Ok(text.to_ascii_lowercase())
 }

@@ -366,4 +366,12 @@ fn a_cluster_that_is_restored_under_its_old_secret_opens_no_newcomer_to_a_tenant
     new.present_tenant().put("doc", 2);
     new.with_token(&token).get("docs/doc").fails(401, "unauthorized");
     new.with_token(&fresh).get("docs/doc").is(200);
+
+    let late = new.token(&["--space", "team", "--user", "eve", "--can", "read", "--tenant", "0"]);
+    assert_contains(new.with_token(&late).get("docs/doc").fails(401, "unauthorized"), "--cluster ID");
+    let id = new.get("/v1/cluster").is(200)["id"].as_str().unwrap().to_owned();
+    assert_contains(String::from_utf8_lossy(&output.stderr), &format!("--cluster {id}"));
+    let own =
+        new.token(&["--space", "team", "--user", "ada", "--can", "read", "--tenant", "0", "--cluster", &id]);
+    new.with_token(&own).get("docs/doc").is(200);
 }

@@ -87,14 +87,31 @@ fn without_a_valid_token_only_health_is_served() {
 }
 
 #[test]
-fn known_issue_a_weaker_tokens_refusal_hides_an_attempt_that_took_effect() {
+fn only_a_refusal_that_is_stored_under_its_key_says_that_nothing_happened() {
     let space = Space::new();
     let put_with = |right: &str| {
         let token = space.token(&["--space", &space.name, "--user", "ada", "--can", right]);
         space.with_token(&token).send_with("PUT docs/a", &[("idempotency-key", "k")], "1")
     };
     put_with("write").is(200);
-    put_with("read").fails(403, "forbidden");
+    assert_eq!(put_with("read").is(403)["error"].get("kept"), None);
+    for (key, line, body, status) in [
+        ("a", "POST commit", r#"{ "expect": { "a": 0 }, "set": { "a": 2 } }"#, 412),
+        ("b", "POST programs/absent/streams/add", "1", 404),
+        ("c", "DELETE programs/absent", "", 404),
+        ("c", "PUT docs/a", "3", 409),
+    ] {
+        for _ in ["the first", "its repeat"] {
+            let reply = space.send_with(line, &[("idempotency-key", key)], body);
+            assert_eq!(reply.is(status)["error"]["kept"], true, "{line}");
+        }
+    }
+    assert_eq!(space.send_with("DELETE programs/absent", &[], "").is(404)["error"].get("kept"), None);
+
+    let token = space.token(&["--space", &space.name, "--user", "ada", "--can", "read"]);
+    let output =
+        space.with_token(&token).command(&["put", "--space", &space.name, "a", "4"]).output().unwrap();
+    crate::support::assert_contains(String::from_utf8_lossy(&output.stderr), "may have taken effect");
 }
 
 #[test]

@@ -241,3 +241,30 @@ fn a_names_next_tenant_is_another_sender() {
     let source = json!({ "kind": "effect", "space": next.name, "program": "p", "tenant": tenant });
     assert_eq!(vault.wait_for_items("from", 1)[0], source);
 }
+
+#[test]
+fn an_address_names_its_tenant() {
+    const PROGRAM: &str = "on: {
+        go(ctx, to) { ctx.send(to + '/p/put', to); },
+        put(ctx, to) { ctx.set('got', [...(ctx.get('got') ?? []), to]); },
+    }";
+    let (sender, next) = (Space::running(PROGRAM), delete(&Space::new()));
+    next.send("PUT programs/p", json!({ "source": source(PROGRAM), "acceptFrom": ["*"] })).is(200);
+    let tenant = next.get("").is(200)["tenant"].take();
+    let named = format!("{}@{tenant}", next.name);
+    for to in [&next.name, &named] {
+        sender.run("go", json!(to));
+    }
+    assert_contains(&sender.wait_for_failures(1)[0]["error"]["message"], &format!("{named}/p/put"));
+    assert_eq!(next.wait_for_items("got", 1)[0], named);
+    next.run("go", json!(next.name));
+    assert_eq!(next.wait_for_items("got", 2)[1], next.name, "a space's own name needs no tenant");
+
+    let typo = sender.send("POST programs/p/streams/go?wait=30", json!("acme@x"));
+    assert_contains(&typo.is(422)["error"]["message"], "must be a tenant's number");
+    for (space, tenants) in [(&next, json!([tenant])), (&sender, json!([]))] {
+        let listed = sender.get(&format!("/v1/spaces?reused=true&prefix={}", space.name)).is(200);
+        let own = listed["spaces"].as_array().unwrap().iter().filter(|it| it["name"] == *space.name);
+        assert_eq!(serde_json::Value::from_iter(own.map(|it| it["tenant"].clone())), tenants);
+    }
+}

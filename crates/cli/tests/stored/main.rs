@@ -58,6 +58,47 @@ async fn a_folder_of_format_4_opens_whole() {
 }
 
 #[tokio::test]
+async fn a_folder_of_format_5_opens_whole() {
+    let dir = unpack(5);
+    check_all_is_there(&start(Some(&dir))).await;
+}
+
+#[tokio::test]
+async fn finalizing_first_lists_the_reused_names_whose_addresses_work_before_and_after() {
+    let dir = unpack(5);
+    let cluster = start(Some(&dir));
+    let client = Client::new(&cluster.urls(), &cluster.token).unwrap();
+    let run = |line: &str| {
+        let output =
+            Command::new(BINARY).args(line.split(' ')).arg("--dir").arg(&cluster.dir).output().unwrap();
+        (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+    };
+    let source = r#"export default { on: {
+        go(ctx, to) { ctx.send(to + "/p/take", to); },
+        take(ctx, to) { ctx.set("taken", [...(ctx.get("taken") ?? []), to]); },
+    } };"#;
+    let file = dir.path().join("p.ts");
+    std::fs::write(&file, source).unwrap();
+    assert!(run("put --space acme a 1").0 && run("spaces delete acme --yes").0);
+    for space in ["acme", "sender"] {
+        let (is_done, said) = run(&format!("deploy --space {space} {} --accept-from *", file.display()));
+        assert!(is_done, "{said}");
+    }
+    let status = client.call::<Value>(&Request::new(Method::GET, "/v1/spaces/acme")).await.unwrap();
+    let named = format!("acme@{}", status["tenant"]);
+    let send_both_ways = async |taken: Value| {
+        ["acme", &named].into_iter().for_each(|to| assert!(run(&format!("post sender/p/go \"{to}\"")).0));
+        until("the sends", async || Ok(client.get("acme", "taken").await? == taken)).await.unwrap();
+    };
+    send_both_ways(json!(["acme", named])).await;
+    let (is_done, said) = run("cluster finalize");
+    assert!(!is_done && said.starts_with(&format!("{named}\n")) && said.contains("--yes"), "{said}");
+    assert_eq!(run("cluster finalize --yes"), (true, "The cluster now has version 6.\n".into()));
+    send_both_ways(json!(["acme", named, named])).await;
+    check_all_is_there(&cluster).await;
+}
+
+#[tokio::test]
 async fn fences_of_format_3_stop_the_lost_folders_and_not_those_that_started_empty() {
     let dir = unpack("3-fences");
     let options = Options { binary: Some(BINARY.into()), dir: Some(dir.path().into()), ..Options::default() };
@@ -89,6 +130,11 @@ async fn a_backup_of_format_3_restores_whole() {
 #[tokio::test]
 async fn a_backup_of_format_4_restores_whole() {
     restores_whole(4).await;
+}
+
+#[tokio::test]
+async fn a_backup_of_format_5_restores_whole() {
+    restores_whole(5).await;
 }
 
 async fn restores_whole(format: u8) {

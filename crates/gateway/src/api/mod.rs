@@ -214,7 +214,9 @@ fn authenticate_at(
     now: impl FnOnce() -> Now,
 ) -> Result<Arc<Claims>, ApiError> {
     match head.credentials {
-        Credentials::Header(header) => gateway.tokens.authenticate(header, now()),
+        Credentials::Header(header) => {
+            gateway.tokens.authenticate(header, now(), || gateway.backend.id_for_tokens())
+        }
         Credentials::Checked(claims) => Ok(claims.clone()),
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use hyper::StatusCode;
-use serde_json::json;
+use serde_json::{Value, json};
 use tidewell_model::caller::Call;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::roster::{Figures, Filter, Listed, Surveyed};
@@ -25,7 +25,7 @@ const DELETION_POLL: Duration = Duration::from_millis(50);
 
 pub async fn list(gateway: &Gateway, claims: &Claims, query: &str) -> Answer {
     claims.require_admin()?;
-    let (calls, filter) = (&gateway.calls, filter_of(query)?);
+    let (calls, (filter, only_reused)) = (&gateway.calls, filter_of(query)?);
     let mut listed = survey_all(calls, &filter).await?;
     let has_more = listed.len() > filter.limit as usize;
     listed.truncate(filter.limit as usize);
@@ -44,12 +44,31 @@ pub async fn list(gateway: &Gateway, claims: &Claims, query: &str) -> Answer {
             "deleting": figures.is_being_deleted,
         })
     };
-    Ok(ok(&json!({ "spaces": spaces.iter().map(shown).collect::<Vec<_>>(), "next": next })))
+    let spaces = Vec::from_iter(spaces.iter().map(|it| (it.0.name.clone(), shown(it))));
+    let spaces = match only_reused {
+        true => reused_among(calls, spaces).await?,
+        false => spaces.into_iter().map(|(_, shown)| shown).collect(),
+    };
+    Ok(ok(&json!({ "spaces": spaces, "next": next })))
 }
 
-fn filter_of(query: &str) -> Result<Filter, ApiError> {
-    let [prefix, after, limit, failing, order] =
-        query_params(query, ["prefix", "after", "limit", "failing", "order"])?;
+/// Those whose tenant is not 0, with it.
+async fn reused_among(calls: &Calls, spaces: Vec<(Name, Value)>) -> Result<Vec<Value>, ApiError> {
+    let reused = stream::iter(spaces).map(|(name, mut shown)| async move {
+        let Response::Status(status) = calls.ask(&name, Request::Status).await? else {
+            return Err(wrong_response());
+        };
+        shown["tenant"] = status.tenant.into();
+        Ok((status.tenant != 0).then_some(shown))
+    });
+    let reused: Vec<_> = reused.buffered(MEASURED_AT_ONCE).try_collect().await?;
+    Ok(reused.into_iter().flatten().collect())
+}
+
+/// Also says whether only reused names are wanted.
+fn filter_of(query: &str) -> Result<(Filter, bool), ApiError> {
+    let [prefix, after, limit, failing, order, reused] =
+        query_params(query, ["prefix", "after", "limit", "failing", "order", "reused"])?;
     let by_attention = match order.as_deref() {
         None | Some("name") => false,
         Some("attention") if after.is_none() => true,
@@ -58,14 +77,15 @@ fn filter_of(query: &str) -> Result<Filter, ApiError> {
         }
         Some(_) => return Err(bad_request("`order` must be `name` or `attention`")),
     };
-    Ok(Filter {
+    let filter = Filter {
         prefix: prefix.unwrap_or_default().into(),
         after: after.as_deref().map(Name::new).transpose()?,
         only_failing: parse_param("failing", failing, "`true` or `false`")?.unwrap_or(false),
         with_usage: false,
         by_attention,
         limit: page_limit(limit)?,
-    })
+    };
+    Ok((filter, parse_param("reused", reused, "`true` or `false`")?.unwrap_or(false)))
 }
 
 /// Walks the shards by what each says of its own end, so a split on the way cannot hide a space.
@@ -92,7 +112,7 @@ pub async fn survey_all(calls: &Calls, filter: &Filter) -> Result<Vec<Listed>, A
 
 /// A deleted space keeps its seq, and so reads like one that holds no documents.
 pub async fn require_listed(calls: &Calls, space: &Name) -> Result<(), ApiError> {
-    let filter = Filter { prefix: space.as_str().into(), limit: 1, ..filter_of("")? };
+    let filter = Filter { prefix: space.as_str().into(), limit: 1, ..filter_of("")?.0 };
     if survey(calls, space.space_hash(), &filter).await?.spaces.iter().any(|listed| listed.name == *space) {
         return Ok(());
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use serde::{Deserialize, Serialize};
+use tidewell_model::cluster::ClusterId;
 use tidewell_model::ids::excerpt;
 use tidewell_model::message::Issued;
 use tidewell_model::{ApiError, ErrorCode, Name, Now, Proven, Tenant, Text, UnixMs, limits};
@@ -36,6 +37,18 @@ impl TokenKey {
         Self { accepted: secret.map(|secret| Self::from_cluster_secret(secret).own), ..self }
     }
 
+    /// The key of the one cluster with this id. That is drawn at its founding, so no older token is signed with it.
+    pub fn of_cluster(&self, id: &str) -> Self {
+        let derive = |key: &String| {
+            let key = blake3::derive_key(
+                "tidewell token key of one cluster, version 1",
+                format!("{key}{id}").as_bytes(),
+            );
+            blake3::Hash::from_bytes(key).to_string()
+        };
+        Self { own: derive(&self.own), accepted: self.accepted.as_ref().map(derive) }
+    }
+
     /// The HMAC key is this text itself, so that any JWT library takes it as it is.
     pub fn reveal(&self) -> &str {
         &self.own
@@ -47,9 +60,11 @@ impl TokenKey {
     }
 
     /// The claims of a token that this key signed, whatever their times say.
-    pub(super) fn open(&self, token: &[u8]) -> Result<Claims, ApiError> {
-        let key = check_signature(token, &self.own)
-            .or_else(|refusal| check_signature(token, self.accepted.as_ref().ok_or(refusal)?))?;
+    pub(super) fn open(&self, token: &[u8], cluster: Option<ClusterId>) -> Result<Claims, ApiError> {
+        let (key, has_own_key) = match (self.signer_of(token), cluster) {
+            (Err(_), Some(id)) => (self.of_cluster(&id.to_string()).signer_of(token)?, true),
+            (key, _) => (key?, false),
+        };
         let mut validation = Validation::new(Algorithm::HS256);
         validation.validate_exp = false;
         let opened = jsonwebtoken::decode::<Claims>(token, &key, &validation);
@@ -57,7 +72,12 @@ impl TokenKey {
             unauthorized(format!("the token is not valid: {}", excerpt(&error.to_string())))
         })?;
         claims.check_form().map_err(|cause| unauthorized(format!("the token is not valid: {cause}")))?;
-        Ok(claims)
+        Ok(Claims { has_own_key, ..claims })
+    }
+
+    fn signer_of(&self, token: &[u8]) -> Result<DecodingKey, ApiError> {
+        check_signature(token, &self.own)
+            .or_else(|refusal| check_signature(token, self.accepted.as_ref().ok_or(refusal)?))
     }
 }
 
@@ -99,6 +119,9 @@ pub struct Claims {
     nbf: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     iat: Option<serde_json::Number>,
+    /// It is signed with [`TokenKey::of_cluster`].
+    #[serde(skip)]
+    has_own_key: bool,
 }
 
 impl Claims {
@@ -113,6 +136,7 @@ impl Claims {
             exp,
             nbf: None,
             iat: None,
+            has_own_key: false,
         }
     }
 
@@ -127,6 +151,7 @@ impl Claims {
             exp,
             nbf: None,
             iat: None,
+            has_own_key: false,
         };
         claims.check_form().map(|()| claims)
     }
@@ -153,7 +178,10 @@ impl Claims {
     /// `None` for the admin, whose token serves every tenant. A token that does not say in seconds counts as old.
     pub(crate) fn issued(&self) -> Option<Issued> {
         let seconds = || self.iat.as_ref()?.as_f64().filter(|&iat| iat < LAST_SECOND);
-        let at = || (seconds().unwrap_or_default() * 1000.0) as UnixMs;
+        let at = || match self.has_own_key {
+            true => Issued::WITH_OWN_KEY,
+            false => (seconds().unwrap_or_default() * 1000.0) as UnixMs,
+        };
         (!self.admin).then(|| Issued::Token(self.tenant.unwrap_or(0), at()))
     }
 

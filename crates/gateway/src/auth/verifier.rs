@@ -5,6 +5,7 @@ use std::sync::Arc;
 use hyper::header::HeaderValue;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
+use tidewell_model::cluster::ClusterId;
 use tidewell_model::{ApiError, Now};
 
 use super::token::unauthorized;
@@ -34,22 +35,32 @@ impl Verifier {
         Self { key, signed: Cache::with_weighter(EXPECTED_TOKENS, CACHE_BYTES, ByMemory) }
     }
 
-    /// Takes the value of an `Authorization` header.
-    pub fn authenticate(&self, header: Option<&HeaderValue>, now: Now) -> Result<Arc<Claims>, ApiError> {
+    /// Takes the value of an `Authorization` header, and the id of the cluster, if that has a key of its own.
+    pub fn authenticate(
+        &self,
+        header: Option<&HeaderValue>,
+        now: Now,
+        cluster: impl FnOnce() -> Option<ClusterId>,
+    ) -> Result<Arc<Claims>, ApiError> {
         let header = header.map(HeaderValue::as_bytes).unwrap_or_default();
         match header.split_at_checked(SCHEME.len()) {
             Some((scheme, token)) if scheme.eq_ignore_ascii_case(SCHEME) => {
-                self.verify(token.trim_ascii(), now)
+                self.verify(token.trim_ascii(), now, cluster)
             }
             _ => Err(unauthorized("send a token, as in `Authorization: Bearer TOKEN`")),
         }
     }
 
-    fn verify(&self, token: &[u8], now: Now) -> Result<Arc<Claims>, ApiError> {
+    fn verify(
+        &self,
+        token: &[u8],
+        now: Now,
+        cluster: impl FnOnce() -> Option<ClusterId>,
+    ) -> Result<Arc<Claims>, ApiError> {
         let claims = match self.signed.get(token) {
             Some(claims) => claims,
             None => {
-                let claims = Arc::new(self.key.open(token)?);
+                let claims = Arc::new(self.key.open(token, cluster())?);
                 self.signed.insert(token.into(), claims.clone());
                 claims
             }
@@ -80,14 +91,14 @@ mod tests {
     fn accepts(algorithm: Algorithm, claims: &Value) -> bool {
         let secret = EncodingKey::from_secret(key().reveal().as_bytes()).unwrap();
         let token = jsonwebtoken::encode(&Header::new(algorithm), claims, &secret).unwrap();
-        Verifier::new(key()).verify(token.as_bytes(), at(50_000)).is_ok()
+        Verifier::new(key()).verify(token.as_bytes(), at(50_000), || None).is_ok()
     }
 
     #[test]
     fn a_remembered_token_still_expires() {
         let (verifier, token) = (Verifier::new(key()), key().sign(&Claims::admin(100)));
-        assert!(verifier.verify(token.as_bytes(), at(99_999)).is_ok());
-        assert!(verifier.verify(token.as_bytes(), at(100_000)).is_err());
+        assert!(verifier.verify(token.as_bytes(), at(99_999), || None).is_ok());
+        assert!(verifier.verify(token.as_bytes(), at(100_000), || None).is_err());
     }
 
     #[test]
@@ -123,7 +134,7 @@ mod tests {
     #[test]
     fn refuses_another_clusters_token() {
         let token = TokenKey::from_cluster_secret(b"another").sign(&Claims::admin(100));
-        assert!(Verifier::new(key()).verify(token.as_bytes(), at(0)).is_err());
+        assert!(Verifier::new(key()).verify(token.as_bytes(), at(0), || None).is_err());
     }
 
     #[test]
@@ -135,7 +146,7 @@ mod tests {
         };
         let header = format!(r#"{{"alg":"HS256","x":{}}}"#, (0..200).fold("1".into(), nest));
         let token = format!("{}.e30.AAAA", BASE64_URL_SAFE_NO_PAD.encode(header));
-        let refusal = Verifier::new(key()).verify(token.as_bytes(), at(0)).unwrap_err();
+        let refusal = Verifier::new(key()).verify(token.as_bytes(), at(0), || None).unwrap_err();
         assert!(refusal.message.contains("not signed for this cluster"), "{refusal:?}");
     }
 

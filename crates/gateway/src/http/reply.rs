@@ -46,12 +46,15 @@ fn shown(error: &ApiError, retryable: bool, details: impl Serialize) -> Reply {
         code: ErrorCode,
         message: &'a str,
         retryable: bool,
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        kept: bool,
         #[serde(flatten)]
         details: T,
     }
-    let ApiError { code, ref message } = *error;
+    let ApiError { code, ref message, is_kept } = *error;
+    let kept = is_kept || code == ErrorCode::KeyReused;
     let status = StatusCode::from_u16(code.http_status()).expect("each code has a real status");
-    let mut reply = json_reply(status, &Body { error: Shown { code, message, retryable, details } });
+    let mut reply = json_reply(status, &Body { error: Shown { code, message, retryable, kept, details } });
     if retryable {
         reply.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
     }

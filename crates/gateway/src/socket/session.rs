@@ -202,7 +202,11 @@ impl<'a> Session<'a> {
             _ if is_running => return Err(bad_request(format!("the id {id} is still in use"))),
             (Ok(Wish::Token { header, parts }), _) => {
                 self.takes_parts |= parts;
-                let claims = self.gateway.tokens.authenticate(Some(&header), self.gateway.backend.now())?;
+                let backend = &self.gateway.backend;
+                let claims = self
+                    .gateway
+                    .tokens
+                    .authenticate(Some(&header), backend.now(), || backend.id_for_tokens())?;
                 self.admit(id, claims.clone());
                 return Ok(Some(claims));
             }

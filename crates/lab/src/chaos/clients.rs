@@ -47,8 +47,6 @@ pub struct Clients {
     pub(super) users: Users,
     pub(super) last_tag: AtomicU32,
     answers: AtomicU64,
-    /// For each restore, the time up to which it has lost nothing.
-    pub(super) restores: Mutex<Vec<Micros>>,
     pub(super) overtime: AtomicBool,
 }
 
@@ -64,7 +62,6 @@ impl Clients {
             users: Users::default(),
             last_tag: 0.into(),
             answers: 0.into(),
-            restores: Mutex::default(),
             overtime: false.into(),
         }
     }
@@ -75,7 +72,6 @@ impl Clients {
 
     /// While the stores are down. The first of their snapshots was taken after `since`.
     pub fn note_restore(&self, since: Micros) {
-        self.restores.lock().push(since);
         self.recorder.record("", since, Entry::Restored);
     }
 

@@ -22,13 +22,7 @@ pub struct Outside {
     /// How many attempts at each call have been failed.
     failed: Mutex<BTreeMap<Tag, u32>>,
     /// By a call's key, the secrets that its attempts have carried.
-    secrets: Mutex<BTreeMap<String, Vec<Carried>>>,
-}
-
-struct Carried {
-    secret: String,
-    at: Micros,
-    earlier_restores: usize,
+    secrets: Mutex<BTreeMap<String, String>>,
 }
 
 /// What the server does with one attempt.
@@ -84,17 +78,11 @@ impl Outside {
         }
     }
 
-    /// Leaves out the attempts that a restore may have lost, since no store can hide what they carried.
     fn with_earlier_secrets(&self, key: &str, secret: &str) -> String {
-        let (mut secrets, restores) = (self.secrets.lock(), self.clients.restores.lock());
+        let mut secrets = self.secrets.lock();
         let all = secrets.entry(key.into()).or_default();
-        all.retain(|it| restores[it.earlier_restores..].iter().all(|&since| it.at < since));
-        all.push(Carried {
-            secret: secret.into(),
-            at: self.clients.recorder.now(),
-            earlier_restores: restores.len(),
-        });
-        all.iter().map(|it| it.secret.as_str()).collect()
+        *all += secret;
+        all.clone()
     }
 
     fn is_to_fail(&self, call: &CallBody) -> bool {

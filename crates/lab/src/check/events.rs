@@ -83,7 +83,7 @@ fn check_failures(history: &[Record], index: &Index, verdict: &mut Verdict) -> F
     let backups = backups_in(history);
     for record in history {
         let (Entry::Failure(failure) | Entry::FailureLeft(failure)) = &record.entry else { continue };
-        if super::requests::refusal_in(failure).is_some() {
+        if super::requests::refusal_in(failure).is_some() || super::requests::is_withheld(failure) {
             continue;
         }
         if failure.is_undecided() {

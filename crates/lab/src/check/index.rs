@@ -130,6 +130,12 @@ impl<'a> Index<'a> {
         self.replies.get(&tag).map_or(&[], Vec::as_slice)
     }
 
+    /// Whether its space's seq has leapt since, as it does at a restore or after a loss of power.
+    pub fn has_leapt_since(&self, run: &Run) -> bool {
+        let mut runs = self.runs.values().chain(self.replies.values()).flatten();
+        runs.any(|it| it.space == run.space && it.committed >= run.committed + tidewell_model::era::SEQ_LEAP)
+    }
+
     /// The values that were given to a space's secret, each with its seq if that is known.
     pub fn secrets(&self, space: &str) -> &[(&'a Text, Option<Seq>)] {
         self.secrets.get(space).map_or(&[], Vec::as_slice)

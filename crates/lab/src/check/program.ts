@@ -242,8 +242,16 @@ export default program({
       const failed = error?.code === "handler_threw" ? JSON.parse(error.message) : error?.data;
       sign(ctx, `reply-${context}`, { reply: { tag: context, result } }, [], undefined, failed);
     },
-    _answer(ctx, { context, status, body }: { context: number; status?: number; body?: string }) {
-      const result = status && mix(status, Number(body?.replaceAll("[secret]", "")));
+    _answer(
+      ctx,
+      {
+        context,
+        status,
+        body,
+        withheld,
+      }: { context: number; status?: number; body?: string; withheld?: true },
+    ) {
+      const result = withheld ? status : status && mix(status, Number(body?.replaceAll("[secret]", "")));
       sign(ctx, `reply-${context}`, { reply: { tag: context, result } });
     },
   },

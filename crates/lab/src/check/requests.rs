@@ -38,10 +38,11 @@ pub fn check(history: &[Record], index: &Index, made: &[Made], verdict: &mut Ver
         }
         earlier.push(attempt);
     }
-    let mut listed = BTreeSet::new();
+    let (mut listed, mut withheld) = (BTreeSet::new(), BTreeSet::new());
     for Record { space, entry, .. } in history {
         let (Entry::Failure(failure) | Entry::FailureLeft(failure)) = entry else { continue };
         listed.extend(refusal_in(failure).map(|answer| (space.as_str(), answer)));
+        withheld.extend(is_withheld(failure).then_some((space.as_str(), &failure.id)));
     }
     for plan in index.judged_plans() {
         for step in &plan.script.steps {
@@ -49,7 +50,7 @@ pub fn check(history: &[Record], index: &Index, made: &[Made], verdict: &mut Ver
             if let Some(made) = made.get(tag) {
                 let attempts = attempts.get(tag).map_or(&[][..], Vec::as_slice);
                 check_answer(index, made, attempts, verdict);
-                check_listing(made, attempts, &mut listed, verdict);
+                check_listing(index, made, attempts, (&mut listed, &mut withheld), verdict);
                 attempts.iter().for_each(|attempt| check_secret(index, made, attempt, verdict));
             } else if let Some(reply) = index.replies(*tag).first() {
                 let detail = format_args!("no committed run asked for {reply:?}");
@@ -74,11 +75,25 @@ pub fn refusal_in(failure: &Failure) -> Option<u32> {
     Some(mix(status.parse().ok()?, Some(number))).filter(|_| failure.code == "undeliverable")
 }
 
-/// A refusal that no program hears is listed. Takes it out of `listed`.
+/// Whether it is that of a refused request, and shows no body.
+pub fn is_withheld(failure: &Failure) -> bool {
+    failure.code == "undeliverable"
+        && failure.message.starts_with("the server answered 404; its body is not shown")
+}
+
+/// Only an answer that could quote a lost secret may be shown without its body.
+fn may_be_withheld(index: &Index, made: &Made) -> bool {
+    (made.call.with_secret || made.call.url.is_none()) && index.has_leapt_since(&made.by)
+}
+
+type Listed<'a, T> = BTreeSet<(&'a str, T)>;
+
+/// A refusal that no program hears is listed. Takes it out of `listed`, or else one out of `withheld`.
 fn check_listing<'a>(
+    index: &Index,
     made: &Made<'a>,
     attempts: &[&Attempt],
-    listed: &mut BTreeSet<(&'a str, u32)>,
+    (listed, withheld): (&mut Listed<'a, u32>, &mut Listed<'a, &Text>),
     verdict: &mut Verdict,
 ) {
     if made.call.wants_reply {
@@ -93,6 +108,10 @@ fn check_listing<'a>(
     {
         verdict.count("refused requests");
     } else if successes.is_empty() && !refusals.is_empty() {
+        let own = withheld.iter().find(|(space, _)| *space == made.by.space).copied();
+        if own.is_some_and(|own| may_be_withheld(index, made) && withheld.remove(&own)) {
+            return verdict.count("withheld answers");
+        }
         let detail = format_args!("{made:?} came as {attempts:?}, and no failure was listed");
         verdict.flag(Violation::RequestLost, made.by.space, detail);
     }
@@ -106,9 +125,16 @@ fn check_answer(index: &Index, made: &Made, attempts: &[&Attempt], verdict: &mut
     if answers().next().is_none() {
         verdict.flag(Violation::RequestLost, by.space, format_args!("{made:?} came as {attempts:?}"));
     }
+    // The result of one that is withheld is its status.
+    let shows = |cause: &Cause, attempt: &Attempt| match *cause {
+        Cause::Reply { result: Some(status @ (200 | 201 | 404)), .. } if attempt.answer != Some(status) => {
+            attempt.is_refusal == (status == 404) && may_be_withheld(index, made)
+        }
+        _ => *cause == Cause::Reply { tag, result: attempt.answer },
+    };
     let fits = |reply: &Run| {
         (reply.space, &reply.receipt.program) == (by.space, &by.receipt.program)
-            && answers().any(|attempt| reply.receipt.cause == Cause::Reply { tag, result: attempt.answer })
+            && answers().any(|attempt| shows(&reply.receipt.cause, attempt))
     };
     let replies = index.replies(tag);
     replies.iter().for_each(|_| verdict.count("replies to requests"));

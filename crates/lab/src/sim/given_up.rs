@@ -272,7 +272,7 @@ impl Space<'_> {
 
     async fn ask(&self, to: &Space<'_>, tag: &str) -> Result<()> {
         let event = Request::event(self.name, "p", "ask").key(format!("{}-{tag}", to.name));
-        self.call(event.json(&json!({ "to": to.name, "tag": tag }))).await
+        self.call(event.json(&json!({ "to": format!("{}@{}", to.name, to.tenant), "tag": tag }))).await
     }
 
     async fn await_notes(&self, id: &str, wanted: &[&str]) -> Result<()> {

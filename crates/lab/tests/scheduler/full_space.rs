@@ -88,53 +88,32 @@ fn reads_and_deletions_go_on_while_events_wait_for_a_disk() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a query waits for a disk")]
-fn known_issue_before_finalize_a_query_fails_while_events_wait_for_a_disk() {
-    let [after, before] = [true, false].map(|is_finalized| {
-        let mut world = World::new(Setup { space_bytes: 64 << 20, ..Setup::default() });
-        if is_finalized {
-            world.finalize();
-        }
-        world.deploy_plain(&["p"]);
-        post_before_the_disk_fills(
-            &mut world,
-            (0..10).map(|n| vec![Op::Pad(200_000), set(&format!("big/{n}"))]),
-        );
-        let call = world.start_read_within(SPACE, crate::queries::query(&world, vec![get("other")]), 5_000);
-        world.run_for(5_000);
-        world.answers.get(&call).is_some_and(Result::is_ok)
-    });
-    assert!(after);
-    assert!(before, "known issue: a query waits for a disk");
+fn a_query_is_answered_while_events_wait_for_a_disk() {
+    let mut world = World::new(Setup { space_bytes: 64 << 20, ..Setup::default() });
+    world.deploy_plain(&["p"]);
+    post_before_the_disk_fills(&mut world, (0..10).map(|n| vec![Op::Pad(200_000), set(&format!("big/{n}"))]));
+    let call = world.start_read_within(SPACE, crate::queries::query(&world, vec![get("other")]), 5_000);
+    world.run_for(5_000);
+    assert!(world.answers.get(&call).is_some_and(Result::is_ok));
 }
 
 #[test]
 fn events_wait_for_derived_values_that_lack_disk() {
-    for is_finalized in [true, false] {
-        let mut world = World::new(Setup { space_bytes: 64 << 20, ..Setup::default() });
-        if is_finalized {
-            world.finalize();
-        }
-        let names = ["a", "b", "c", "d"];
-        let large = |name| vec![get(name), Op::Add(1), Op::IfEven(vec![Op::Pad(600_000)])];
-        world.deploy("p", names.map(|name| (name, large(name))).into());
-        let read = |name| [vec![get(&format!("@p/{name}")), Op::Times(0)], increment("n")].concat();
-        post_before_the_disk_fills(&mut world, names.into_iter().flat_map(|it| [increment(it), read(it)]));
-        assert_eq!(world.failures().len(), 0);
-        if is_finalized {
-            let call =
-                world.start_read(SPACE, Selection::Ids(names.map(|it| id(&format!("@p/{it}"))).into()));
-            let read = world.answer(call);
-            assert!(
-                matches!(&read, Err(Refusal::Error(it)) if it.code == ErrorCode::Overloaded),
-                "{read:.200?}"
-            );
-        }
+    let mut world = World::new(Setup { space_bytes: 64 << 20, ..Setup::default() });
+    world.finalize();
+    let names = ["a", "b", "c", "d"];
+    let large = |name| vec![get(name), Op::Add(1), Op::IfEven(vec![Op::Pad(600_000)])];
+    world.deploy("p", names.map(|name| (name, large(name))).into());
+    let read = |name| [vec![get(&format!("@p/{name}")), Op::Times(0)], increment("n")].concat();
+    post_before_the_disk_fills(&mut world, names.into_iter().flat_map(|it| [increment(it), read(it)]));
+    assert_eq!(world.failures().len(), 0);
+    let call = world.start_read(SPACE, Selection::Ids(names.map(|it| id(&format!("@p/{it}"))).into()));
+    let read = world.answer(call);
+    assert!(matches!(&read, Err(Refusal::Error(it)) if it.code == ErrorCode::Overloaded), "{read:.200?}");
 
-        world.is_disk_nearly_full = false;
-        world.settle();
-        assert_eq!((world.value("n"), world.failures().len()), (4, 0));
-    }
+    world.is_disk_nearly_full = false;
+    world.settle();
+    assert_eq!((world.value("n"), world.failures().len()), (4, 0));
 }
 
 #[test]

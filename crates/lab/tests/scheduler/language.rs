@@ -276,7 +276,7 @@ impl Machine<'_> {
             Op::Pad(bytes) => self.pad = *bytes,
             Op::Send(space, program, payload) => {
                 let (program, payload) = (program.clone(), payload.clone());
-                let letter = Letter { program, stream: name("run"), payload, reply_to: None };
+                let letter = Letter { tenant: None, program, stream: name("run"), payload, reply_to: None };
                 run.effects.push(Effect::Send { target: space.clone(), letter, delay_ms: 0, key: None });
             }
             Op::Delay(millis) => match run.effects.last_mut() {

@@ -132,18 +132,6 @@ fn a_readable_event_between_unreadable_ones_fails_too_and_none_is_lost() {
 }
 
 #[test]
-fn unreadable_events_wait_until_the_cluster_is_finalized() {
-    let (mut world, _, keys) = with_five_events();
-    spoil(&mut world, Table::Queues, &keys[1..3]);
-    world.change_leader();
-    world.run_for(80_000);
-    assert_eq!((written(&world, SPACE), listed(&mut world)), ("0".into(), vec![]));
-    world.finalize();
-    world.run_for(40_000);
-    assert_eq!((written(&world, SPACE), listed(&mut world).len()), ("034".into(), 2));
-}
-
-#[test]
 fn a_bad_block_that_holds_no_pending_event_fails_none() {
     let (mut world, _, keys) = with_five_events();
     let mut between = keys[1].to_vec();

@@ -8,11 +8,19 @@ use serde::{Deserialize, Serialize};
 pub struct ApiError {
     pub code: ErrorCode,
     pub message: String,
+    /// It is stored under the request's key, so no copy of the request has taken effect, or ever will.
+    /// Between nodes, [`crate::request::Refusal::Kept`] says so.
+    #[serde(skip)]
+    pub is_kept: bool,
 }
 
 impl ApiError {
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
-        Self { code, message: message.into() }
+        Self { code, message: message.into(), is_kept: false }
+    }
+
+    pub fn kept(self) -> Self {
+        Self { is_kept: true, ..self }
     }
 
     /// Whether a repeat under the same key may fare better, and so may an earlier attempt that is still on its way.

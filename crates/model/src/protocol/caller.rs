@@ -272,7 +272,7 @@ impl<T> Caller<T> {
             return;
         }
         let number = id.number >> ATTEMPT_BITS;
-        if matches!(result, Err(Refusal::Error(_) | Refusal::Elsewhere(_)))
+        if matches!(result, Err(Refusal::Error(_) | Refusal::Kept(_) | Refusal::Elsewhere(_)))
             && let Some(pending) = self.pending.get_mut(&number)
         {
             pending.open.retain(|&attempt| attempt != id.number);
@@ -305,6 +305,7 @@ impl<T> Caller<T> {
                 self.put(Pending { sent_to: None, wake_at, refusal: Some(error), ..pending });
             }
             Err(Refusal::Error(error)) => self.finished.push((pending.token, Err(error))),
+            Err(Refusal::Kept(error)) => self.finished.push((pending.token, Err(error.kept()))),
             Err(Refusal::Unsure) => self.fate_unknown(now, pending),
             Err(Refusal::Elsewhere(_)) if matches!(pending.call, Call::Query(..)) => {
                 self.finished.push((pending.token, Err(ApiError::new(ErrorCode::Unavailable, TURNED_AWAY))));

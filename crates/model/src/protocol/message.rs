@@ -107,13 +107,17 @@ pub enum Message {
 /// For which of a name's tenants a call is made. Any other refuses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Issued {
-    /// A user's token names it. The time of signing counts only for a name that was last deleted before format 4.
+    /// A user's token names it. The time of signing counts only for a name whose tenants may share a number.
     Token(Tenant, UnixMs),
     /// The admin names it, or a watch has begun with it.
     For(Tenant),
 }
 
 impl Issued {
+    /// In place of the time, for a token that is signed with the key of this one cluster. It is younger than the
+    /// cluster's restore, and than any deletion in format 3, whatever the clocks say. From version 6.
+    pub const WITH_OWN_KEY: UnixMs = UnixMs::MAX;
+
     pub fn tenant(self) -> Tenant {
         let (Self::Token(tenant, _) | Self::For(tenant)) = self;
         tenant

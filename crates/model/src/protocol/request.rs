@@ -377,6 +377,8 @@ pub enum Refusal {
     Elsewhere(Option<Route>),
     /// It may or may not take effect, as when the leader stepped down.
     Unsure,
+    /// An error that is stored under the request's key. From version 6.
+    Kept(ApiError),
 }
 
 impl From<ApiError> for Refusal {

@@ -9,6 +9,7 @@ pub mod hook;
 pub mod hops;
 pub mod index;
 pub mod leadership;
+mod letter;
 pub mod marks;
 pub mod outbox;
 pub mod program;

@@ -3,8 +3,10 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use super::letter::Letter;
 use crate::event::{Outcome, ReplyTo};
 use crate::hops::Hops;
+use crate::version::{SIXTH, Version};
 use crate::{Json, Leadership, Millis, Name, ShortCause, Tenant, Text, UnixMs};
 
 /// Something that a handler asked for, to happen once its run commits.
@@ -26,13 +28,13 @@ pub enum Effect {
     KeepSeed(crate::run::Seed),
 }
 
-/// An event on its way to a stream.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Letter {
-    pub program: Name,
-    pub stream: Name,
-    pub payload: Json,
-    pub reply_to: Option<ReplyTo>,
+impl Effect {
+    /// For one that a program of `space` has asked for. A plain address of another space names the tenant 0.
+    pub fn settle_tenant(&mut self, space: &Name, version: Version) {
+        if let Self::Send { target, letter, .. } = self {
+            letter.tenant = letter.tenant.or((target != space).then_some(0)).filter(|_| version >= SIXTH);
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -240,11 +242,11 @@ pub enum Parcel {
     Inquiry,
     /// Its source is being deleted, and this tenant will follow. From version 5.
     Farewell(Tenant),
-    /// A letter for another space, or with `first` a retry from a tenant other than 0. From version 5.
+    /// A letter with a date, or from a tenant other than 0. With `first` it is a retry.
     LetterOfTenant {
         tenant: Tenant,
         first: Option<RowPlace>,
-        /// It is for no tenant that came after this. A retry is an operator's word, and has none.
+        /// It is for no tenant that came after this. A retry has none, nor has a letter that names its tenant.
         date: Option<UnixMs>,
         sender: Name,
         attempt: u32,
@@ -270,8 +272,9 @@ impl Parcel {
 
     pub fn sent_by(self, tenant: Tenant, date: UnixMs) -> Self {
         match self {
-            Self::Letter { sender, attempt, letter } => {
-                Self::LetterOfTenant { tenant, first: None, date: Some(date), sender, attempt, letter }
+            Self::Letter { sender, attempt, letter } if letter.tenant.is_none() || tenant != 0 => {
+                let date = letter.tenant.is_none().then_some(date);
+                Self::LetterOfTenant { tenant, first: None, date, sender, attempt, letter }
             }
             Self::Retry { first, sender, attempt, letter } if tenant != 0 => {
                 Self::LetterOfTenant { tenant, first: Some(first), date: None, sender, attempt, letter }

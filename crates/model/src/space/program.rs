@@ -147,14 +147,24 @@ pub fn sender_name(space: &Name, tenant: Tenant) -> Text {
     if tenant == 0 { space.as_str().into() } else { format!("{space}@{tenant}").into() }
 }
 
+/// Reads `acme@7`, or plain `acme`.
+pub fn space_and_tenant(text: &str) -> Result<(Name, Option<Tenant>), ApiError> {
+    let Some((space, tenant)) = text.split_once('@') else { return Ok((Name::new(text)?, None)) };
+    let tenant = tenant.parse().map_err(|_| {
+        let message =
+            format!("in {:?}, what follows the '@' must be a tenant's number", crate::ids::excerpt(text));
+        ApiError::new(ErrorCode::InvalidName, message)
+    })?;
+    Ok((Name::new(space)?, Some(tenant)))
+}
+
 /// Whether that entry of `acceptFrom` can admit anyone.
 pub fn is_sender(entry: &str) -> bool {
     let (spelt, program) =
         entry.split_once('/').map_or((entry, None), |(space, program)| (space, Some(program)));
-    let (space, tenant) = spelt.split_once('@').unwrap_or((spelt, "0"));
-    let named = Name::new(space).ok().zip(tenant.parse().ok());
     entry == "*"
-        || named.is_some_and(|(space, tenant)| sender_name(&space, tenant) == spelt)
+        || space_and_tenant(spelt)
+            .is_ok_and(|(space, tenant)| sender_name(&space, tenant.unwrap_or(0)) == spelt)
             && program.is_none_or(|program| Name::new(program).is_ok())
 }
 

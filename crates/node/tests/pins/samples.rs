@@ -115,7 +115,9 @@ impl<'de> de::Deserializer<'de> for &mut Sampler {
                 self.plans.push_back((format!("{name}::{variant}"), [&self.taken[..], &[number]].concat()));
             }
         }
-        let number = self.plan.get(self.taken.len()).copied().unwrap_or(0);
+        // One that has grown out of an option is present, as that was.
+        let usual = variants.iter().position(|&variant| variant == "Some").unwrap_or(0) as u32;
+        let number = self.plan.get(self.taken.len()).copied().unwrap_or(usual);
         self.taken.push(number);
         visitor.visit_enum(Variant { sampler: self, number, name: variants[number as usize] })
     }

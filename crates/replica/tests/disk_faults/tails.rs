@@ -164,7 +164,7 @@ fn a_log_opens_whole_without_a_sound_note_of_its_syncs_and_is_then_guarded_again
 }
 
 #[test]
-fn known_issue_a_log_without_a_note_that_has_lost_its_newest_file_is_just_as_it_once_was() {
+fn a_log_without_a_note_that_has_lost_its_newest_file_is_just_as_it_once_was() {
     let folder = logged(&[32 << 20]).0;
     let folder = folder.path();
     fs::remove_file(folder.join(SYNCED)).unwrap();

@@ -12,7 +12,8 @@ use tidewell_model::limits::{
     PAYLOAD_BYTES, REQUEST_ATTEMPT_MS, REQUEST_HEAD_BYTES, REQUEST_TIMEOUT_MS, RUN_EFFECTS,
 };
 use tidewell_model::outbox::{Effect, HttpRequest, Letter, MaybeSecret};
-use tidewell_model::{EventErrorCode, Json, Millis, Name, Text};
+use tidewell_model::program::space_and_tenant;
+use tidewell_model::{EventErrorCode, Json, Millis, Name, Tenant, Text};
 
 use super::{Refusal, Run, short_text, within};
 use crate::abi::Tag;
@@ -25,7 +26,7 @@ const RESERVED_HEADERS: [&str; 6] =
 impl Run {
     pub(super) fn send(&mut self, args: &mut Arguments<'_>) -> Result<(), Refusal> {
         let hops = self.job.event("ctx.send")?.hops;
-        let (target, program, stream) = self.address(&args.string("an address")?)?;
+        let ((target, tenant), program, stream) = self.address(&args.string("an address")?)?;
         let payload = args
             .json(Bound { what: &"the payload", max_bytes: PAYLOAD_BYTES }, &self.views)?
             .unwrap_or(Json::NULL);
@@ -38,7 +39,7 @@ impl Run {
         }
         let names = target.len() + program.len() + stream.len() + key.as_ref().map_or(0, Text::len);
         let bytes = names + payload.byte_len() + context_bytes(&reply_to);
-        let letter = Letter { program, stream, payload, reply_to };
+        let letter = Letter { tenant, program, stream, payload, reply_to };
         self.add_effect(Effect::Send { target, letter, delay_ms, key }, bytes)
     }
 
@@ -91,7 +92,7 @@ impl Run {
         )
     }
 
-    fn address(&self, address: &str) -> Result<(Name, Name, Name), Refusal> {
+    fn address(&self, address: &str) -> Result<((Name, Option<Tenant>), Name, Name), Refusal> {
         let mut parts = address.rsplitn(3, '/');
         let (Some(stream), Some(program)) = (parts.next(), parts.next()) else {
             let shown = excerpt(address);
@@ -99,7 +100,7 @@ impl Run {
                 "the address {shown:?} must be \"program/stream\" or \"space/program/stream\""
             )));
         };
-        let space = parts.next().map_or_else(|| Ok(self.job.space.clone()), Name::new)?;
+        let space = parts.next().map_or_else(|| Ok((self.job.space.clone(), None)), space_and_tenant)?;
         Ok((space, Name::new(program)?, Name::new(stream)?))
     }
 

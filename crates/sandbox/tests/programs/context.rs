@@ -38,6 +38,7 @@ fn a_counter_counts_sends_and_derives() {
     assert_eq!(space.handle(&code).outcome, Ok(json("3")));
     assert_eq!(space.derive(&code).outcome, Ok(json("false")));
     let letter = Letter {
+        tenant: None,
         program: name("inbox"),
         stream: name("notify"),
         payload: json(r#"{"count":6}"#),
@@ -109,7 +110,8 @@ fn effects_carry_their_options_in_order() {
         ctx.cancel('k');
         ctx.request(ctx.secret('hook'), { headers: { authorization: ctx.secret('token'), n: 1 }, body: { a: 1 } })";
     let reply_to = Some(ReplyTo { stream: name("go"), context: Some(json("null")) });
-    let letter = Letter { program: name("p"), stream: name("s"), payload: json("null"), reply_to };
+    let letter =
+        Letter { tenant: None, program: name("p"), stream: name("s"), payload: json("null"), reply_to };
     let request = HttpRequest {
         url: MaybeSecret::Secret(name("hook")),
         method: "POST".into(),

@@ -393,6 +393,13 @@ pub enum Again {
     Never,
     /// Its program lacked the right to send it, or nobody can tell whether it was cancelled in time.
     Timer(Box<Timer>),
+    /// A letter that names its target's tenant. From version 6.
+    LetterFor {
+        sender: Name,
+        target: Name,
+        tenant: tidewell_model::Tenant,
+        stream: Name,
+    },
     /// From format 1, which did not record whether the sender had a reply. It is only ever read.
     #[serde(skip)]
     IfForced(Box<Again>),

@@ -175,7 +175,7 @@ impl Edit<'_> {
             let senders = program.accept_from.iter().filter_map(|entry| entry.split(['@', '/']).next());
             partners.extend(senders.flat_map(Name::new));
         }
-        partners.retain(|partner| self.tells_tenants_to(partner));
+        partners.retain(|partner| self.exchanges_farewells_with(partner));
         partners
     }
 
@@ -254,7 +254,7 @@ impl Edit<'_> {
         if space == self.space() {
             return Ok(());
         }
-        let letter = Letter { program, stream, payload, reply_to };
+        let letter = Letter { tenant: None, program, stream, payload, reply_to };
         let reason = format!("the space {:?} was deleted before it handled the effect", self.space());
         self.send(
             space,

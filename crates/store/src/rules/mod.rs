@@ -23,7 +23,7 @@ pub use deletion::{Erasure, being_deleted};
 pub use direct::barrier::{can_stop_a_program, values_are_behind};
 pub use direct::deploy::no_such_program;
 pub use edit::{Edit, MAX_WRITTEN_BYTES, Setting};
-pub use effects::dates::CLEAR_GAP;
+pub use effects::dates::{AFTER_ALL_DATES, CLEAR_GAP};
 pub use effects::http::{Due, SHORT_BACKOFF};
 pub use effects::outbox::Trim;
 pub use effects::secrets::Reencryption;

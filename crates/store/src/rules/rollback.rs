@@ -26,6 +26,11 @@ impl Edit<'_> {
         }
     }
 
+    /// Whether it may have lost commits that followed this one. Each restore and each new era leaps so far.
+    pub(super) fn may_have_lost_commits_after(&self, seq: Seq) -> bool {
+        self.header.seq.saturating_sub(seq) >= SEQ_LEAP
+    }
+
     pub(super) fn leap_to(&mut self, seq: Seq) {
         self.header.cold.life.leapt.rotate_right(1);
         self.header.cold.life.leapt[0] = Some((self.header.seq, seq));

@@ -15,6 +15,10 @@ const LEEWAY: Millis = 1_000;
 /// ...and by one more of these parts of the time since.
 const LEEWAY_PARTS: Millis = 100;
 
+const NEEDS_OWN_KEY: &str = "the cluster was restored from a backup that lacked this space, so the token may be a former \
+                             tenant's; sign tokens with the cluster's own key, which `tidewell token --signing-key \
+                             --cluster ID` prints";
+
 /// A time of signing so far ahead that the token must be refused, and barred.
 pub struct TooEarly(UnixMs);
 
@@ -49,8 +53,11 @@ pub fn check_issued(
     check_tenant(issued, header.tenant(era))?;
     let (Issued::Token(_, at), deletion) = (issued, header.cold.life.deletion) else { return Ok(None) };
     let unwritten = if header.seq == 0 { restored_at } else { 0 };
-    if at < deletion.map_or(unwritten, |last| last.tokens_from) {
-        return Err(may_be_former());
+    match deletion.map_or(unwritten, |last| last.tokens_from) {
+        _ if at == Issued::WITH_OWN_KEY => return Ok(None),
+        Issued::WITH_OWN_KEY => return Err(Problem::refused(ErrorCode::Unauthorized, NEEDS_OWN_KEY)),
+        tokens_from if at < tokens_from => return Err(may_be_former()),
+        _ => {}
     }
     let Some(last) = deletion.filter(|last| last.tenant == 0 && last.seq > 0) else { return Ok(None) };
     let shown_at = stored.get(&EARLY_TOKENS, &(at / 1_000))?;

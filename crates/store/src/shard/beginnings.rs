@@ -1,17 +1,19 @@
 //! When a shard's cluster was restored from a backup, and when the shard was given up.
 //!
 //! A name that is vacant in the backup may have had tenants since, under the very number that its next one gets.
-//! Only the time of signing tells their tokens apart.
+//! So it takes only tokens that were signed with this cluster's own key, or after the restore if that was at version 5.
 
 use tidewell_model::era::Era;
+use tidewell_model::message::Issued;
 use tidewell_model::storage::{ReadError, Scan, Table, View};
+use tidewell_model::version::SIXTH;
 use tidewell_model::{SpaceHash, UnixMs};
 
 use super::{Shard, age};
 use crate::Context;
 use crate::format::{decode, encode};
 use crate::problem::Problem;
-use crate::rules::CLEAR_GAP;
+use crate::rules::{AFTER_ALL_DATES, CLEAR_GAP};
 
 /// Each time is 0 if that has never happened.
 #[derive(Clone, Copy, Debug)]
@@ -44,15 +46,17 @@ pub(super) fn saved(
 }
 
 impl Shard {
-    /// A time that is ahead would lock new tenants out, and one that is behind would let former ones in.
     pub(super) fn note_restore(&mut self, context: &mut Context<'_>) -> Result<(), Problem> {
-        if context.now.doubt.is_wide() {
-            return Err(Problem::time_in_doubt());
-        }
-        self.beginnings.restored_at = context.now.wall;
+        let (restored_at, given_up_at) = match self.version {
+            SIXTH.. => (Issued::WITH_OWN_KEY, AFTER_ALL_DATES),
+            // A time that is ahead would lock new tenants out, and one that is behind would let former ones in.
+            _ if context.now.doubt.is_wide() => return Err(Problem::time_in_doubt()),
+            _ => (context.now.wall, context.now.earliest()),
+        };
+        self.beginnings.restored_at = restored_at;
         // A backup does not say when, so any of its sends may be for a tenant that was lost.
         if Era::of(context.route.generation).first_tenant() > 0 {
-            self.beginnings.given_up_at = context.now.earliest();
+            self.beginnings.given_up_at = given_up_at;
         }
         self.save_all_beginnings(context);
         Ok(())
@@ -62,7 +66,8 @@ impl Shard {
     pub(super) fn note_giving_up(&mut self, context: &mut Context<'_>) {
         let is_new = self.beginnings.is_first_leader && self.totals.spaces == 0;
         if is_new && Era::of(context.route.generation).first_tenant() > 0 {
-            self.beginnings.given_up_at = context.now.earliest() + CLEAR_GAP;
+            self.beginnings.given_up_at =
+                if self.version >= SIXTH { AFTER_ALL_DATES } else { context.now.earliest() + CLEAR_GAP };
             self.save_all_beginnings(context);
         }
     }

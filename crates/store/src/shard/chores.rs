@@ -44,7 +44,6 @@ impl Shard {
         self.make_deferred_events(context);
         self.reencrypt_secrets(context);
         self.inquire(context);
-        self.greet(context);
         self.trim_overdue(context);
         self.sweep(context);
         self.expire_usage(context);

@@ -230,10 +230,6 @@ impl Shard {
         if old.is_stand_in() && new.outbox_rows > 0 {
             self.drain.unlisted.add(space, 0);
         }
-        // The backup may be of an earlier version.
-        if old.is_stand_in() && new.cold.schedule.timers > 0 {
-            self.greetings.get_or_insert_default().push((space.clone(), None));
-        }
         let oldest =
             [old, new].map(|it| it.cold.expiry).map(|it| (it.periods, it.oldest_stamp, it.oldest_hook_key));
         if oldest[0] != oldest[1] {

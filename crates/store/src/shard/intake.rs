@@ -90,9 +90,6 @@ impl Shard {
         }
         let inquiry = |era| Inquiry { space: space.clone(), era, after: None };
         self.inquiries.extend(header.cold.life.inquired.map(inquiry));
-        if let Some(greetings) = self.greetings.as_mut().filter(|_| header.cold.schedule.timers > 0) {
-            greetings.push((space.clone(), None));
-        }
         let blank = Header::default();
         self.track(space, &blank, header);
         self.leases.track(space, &blank, header, 0, now);

@@ -17,7 +17,6 @@ mod deletions;
 mod drain;
 mod editing;
 mod feeds;
-mod greetings;
 mod heirloom;
 mod held_timers;
 mod inquiries;
@@ -146,8 +145,6 @@ pub struct Shard {
     /// The last in which such events were made.
     deferred_in_layer: u64,
     inquiries: Vec<inquiries::Inquiry>,
-    /// `None` unless this leader has brought the shard to version 5, or restored a space with timers.
-    greetings: Option<greetings::Greetings>,
     with_faults: BTreeSet<Name>,
     meter: Meter,
     /// The counters, and the sums over all headers.
@@ -226,7 +223,6 @@ impl Shard {
             deferrals: Agenda::default(),
             deferred_in_layer: 0,
             inquiries: Vec::new(),
-            greetings: None,
             with_faults: BTreeSet::new(),
             meter: Meter::new(now.mono),
             totals: Stats::default(),

@@ -23,10 +23,11 @@ impl Shard {
     }
 
     pub fn raise_version(&mut self, context: &mut Context<'_>, version: Version) {
-        if self.version == FIRST {
+        let is_new = self.version == FIRST;
+        self.version = self.version.max(version);
+        if is_new {
             self.note_giving_up(context);
         }
-        self.version = self.version.max(version);
         for first in self.split_points.clone().into_iter().chain([self.range.first]) {
             self.save_age_for(context, first);
         }

@@ -622,28 +622,34 @@ fn a_name_that_was_vacant_in_the_backup_takes_no_token_from_before_the_restore()
     }
 }
 
-/// Whether a name that the backup lacks takes a token which is signed a minute after the restore, by the right time.
-fn admits_after_a_restore(lead_of_clocks: u64) -> bool {
-    let world = &mut World::new(Mode::Warm);
-    world.drive(|shard, context| shard.raise_version(context, 5));
-    let begin = CutStep::ReachEra(tidewell_model::era::Era::SECOND);
-    world.now.wall += lead_of_clocks;
-    take(world, begin).or_else(|_| take(world, begin)).unwrap();
-    world.now.wall -= lead_of_clocks;
-    world.pass(60_000);
-    world.put("a", "doc", "1");
-    crate::tokens::admits(world, 0, world.now.wall)
-}
-
-/// A former tenant's signer that was over a minute ahead has made the very same token.
 #[test]
-#[should_panic(expected = "known issue: it opens a newcomer")]
-fn known_issue_a_token_from_a_fast_clock_outlasts_a_whole_restore() {
-    assert!(!admits_after_a_restore(0), "known issue: it opens a newcomer");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a right token is refused")]
-fn known_issue_a_restore_under_clocks_that_are_all_ahead_shuts_new_spaces() {
-    assert!(admits_after_a_restore(3_600_000), "known issue: a right token is refused");
+fn a_name_that_the_backup_lacks_takes_only_the_restored_clusters_own_key_whatever_the_clocks_say() {
+    for lead_of_clocks in [0, 3_600_000] {
+        let [old, world] = &mut [Mode::Warm; 2].map(World::new);
+        world.drive(|shard, context| shard.raise_version(context, tidewell_model::version::SIXTH));
+        let begin = CutStep::ReachEra(tidewell_model::era::Era::SECOND);
+        world.now.wall += lead_of_clocks;
+        take(world, begin).or_else(|_| take(world, begin)).unwrap();
+        world.now.wall -= lead_of_clocks;
+        if lead_of_clocks > 0 {
+            old.install("b");
+            old.emit("b", vec![send("a", letter("p", "1"))]);
+            let letters = old.outbox("b", "a");
+            *old = World::new(Mode::Warm);
+            old.deliver("b", "a", &letters);
+            steps_for(rows_of(old)).into_iter().for_each(|step| _ = world.ok("a", Request::Restore(7, step)));
+        }
+        for _ in ["before a write", "after one"] {
+            world.pass(60_000);
+            let times = [
+                0,
+                world.now.wall,
+                world.now.wall + 7_200_000,
+                tidewell_model::message::Issued::WITH_OWN_KEY,
+            ];
+            assert_eq!(times.map(|at| crate::tokens::admits(world, 0, at)), [false, false, false, true]);
+            world.put("a", "doc", "1");
+            world.change_leader();
+        }
+    }
 }

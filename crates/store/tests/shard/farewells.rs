@@ -1,10 +1,10 @@
-//! What was sent to one tenant never reaches the next.
+//! At version 5, farewells and dates keep what was sent to one tenant from the next.
 
 use std::collections::BTreeSet;
 
 use tidewell_model::backup::{CutStep, PutBack, SavedProgram};
 use tidewell_model::event::Event;
-use tidewell_model::outbox::{Effect, Letter, Parcel};
+use tidewell_model::outbox::Letter;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::storage::Table;
 use tidewell_model::{Doubt, ErrorCode, EventErrorCode};
@@ -16,7 +16,7 @@ use crate::timers::HOUR;
 use crate::world::*;
 
 /// It names no sender, so that only what has arrived tells of one.
-fn install(world: &mut World, space: &str) {
+pub fn install(world: &mut World, space: &str) {
     let mut open = deploy("p", code("plain", &[], &[]));
     if let Request::Deploy { accept_from, .. } = &mut open {
         *accept_from = Some(vec!["*".into()]);
@@ -32,7 +32,7 @@ fn with_two_spaces(scenario: impl Fn(&mut World)) {
     });
 }
 
-fn carry_all(world: &mut World) {
+pub fn carry_all(world: &mut World) {
     for _ in 0..4 {
         world.pass(1_500);
         world.drain("b", "a");
@@ -82,25 +82,6 @@ fn a_delayed_send_reaches_only_the_tenant_that_it_was_set_for() {
         carry_all(world);
         assert_eq!(world.pending("b").len(), 1);
     });
-}
-
-#[test]
-fn so_does_one_from_before_version_5() {
-    let world = &mut World::new(Mode::Warm);
-    ["a", "b"].into_iter().for_each(|space| install(world, space));
-    let own = Effect::Send { target: name("a"), letter: letter("p", "0"), delay_ms: 29_000, key: None };
-    world.emit("a", [vec![own; 200], vec![send_later("1", 30_000, None)]].concat());
-    world.drive(|shard, context| shard.raise_version(context, 5));
-    carry_all(world);
-    delete(world, "b", "key");
-    carry_all(world);
-    install(world, "b");
-    world.pass(17_500);
-    while !world.pending("a").is_empty() {
-        world.handle_next("a", Ok(json("1")), Vec::new());
-    }
-    carry_all(world);
-    assert_fails_for_good(world);
 }
 
 #[test]
@@ -264,18 +245,6 @@ fn a_restore_searches_a_long_queue_for_a_removed_programs_events_in_steps() {
     assert!(world.pending("a").iter().all(|event| event.program == name("q")));
 }
 
-#[test]
-fn no_parcel_tells_of_a_tenant_before_version_5() {
-    in_every_mode(|world| {
-        world.install("b");
-        delete(world, "b", "key");
-        world.pass(1_500);
-        world.install("b");
-        world.emit("b", vec![send("a", letter("p", "1"))]);
-        assert!(matches!(&world.outbox("b", "a")[..], [row] if matches!(row.parcel, Parcel::Letter { .. })));
-    });
-}
-
 /// Nothing is delivered meanwhile.
 fn delete_alone(world: &mut World) {
     assert!((0..50).any(|_| (world.pass(100), delete(world, "b", "key")).1));
@@ -324,23 +293,7 @@ fn so_do_those_whose_target_is_deleted_while_a_clock_disputes_the_time() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: it reaches the next tenant")]
-fn known_issue_a_first_send_from_a_dispute_reaches_the_next_tenant() {
-    with_two_spaces(|world| {
-        world.now.doubt = Doubt { later: HOUR, ..Doubt::NONE };
-        world.emit("a", vec![send("b", letter("p", "1"))]);
-        world.now.doubt = Doubt::NONE;
-        delete_alone(world);
-        install(world, "b");
-        world.change_leader();
-        world.pass(30_000);
-        carry_all(world);
-        assert_eq!(world.pending("b"), [], "known issue: it reaches the next tenant");
-    });
-}
-
-#[test]
-fn so_does_a_timer_from_before_version_5_that_no_leader_has_made_known() {
+fn so_does_a_timer_whose_leader_has_changed() {
     in_every_mode(|world| {
         ["a", "b"].into_iter().for_each(|space| install(world, space));
         world.emit("a", vec![send_later("1", 30_000, None)]);
@@ -391,20 +344,6 @@ fn so_do_those_for_a_shard_that_was_given_up_before_its_cluster_was_restored() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: it has bounced")]
-fn known_issue_a_timer_whose_event_waited_through_its_targets_deletion_bounces() {
-    with_two_spaces(|world| {
-        world.post("a");
-        delete_alone(world);
-        install(world, "b");
-        crate::timers::run_next(world, vec![send_later("1", 100, None)]);
-        world.pass(1_000);
-        carry_all(world);
-        assert_eq!(world.failures("a"), [], "known issue: it has bounced");
-    });
-}
-
-#[test]
 fn a_deletion_under_clocks_that_were_ahead_bounces_no_later_send() {
     with_two_spaces(|world| {
         world.now.wall += 3_600_000;
@@ -412,18 +351,4 @@ fn a_deletion_under_clocks_that_were_ahead_bounces_no_later_send() {
         world.now.wall -= 3_600_000;
         assert_only_later_sends_arrive(world, 0);
     });
-}
-
-#[test]
-#[should_panic(expected = "known issue: it reaches the next tenant")]
-fn known_issue_a_timer_whose_target_was_deleted_before_version_5_reaches_the_next_tenant() {
-    let world = &mut World::new(Mode::Warm);
-    ["a", "b"].into_iter().for_each(|space| install(world, space));
-    world.emit("a", vec![send_later("1", 30_000, None)]);
-    delete_alone(world);
-    install(world, "b");
-    world.drive(|shard, context| shard.raise_version(context, 5));
-    world.pass(30_000);
-    carry_all(world);
-    assert_eq!(world.pending("b"), [], "known issue: it reaches the next tenant");
 }

@@ -557,8 +557,7 @@ fn hosts_that_hang_delay_no_request_to_another() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an answer shows a secret that a restore has lost")]
-fn known_issue_a_secret_that_was_set_after_a_snapshot_is_not_hidden_after_its_restore() {
+fn an_answer_that_could_quote_a_secret_which_a_restore_has_lost_shows_only_its_status() {
     let world = &mut requesting(1);
     let snapshot = world.disk.tables.0.clone();
     replace_secret(world, "later value");
@@ -567,12 +566,17 @@ fn known_issue_a_secret_that_was_set_after_a_snapshot_is_not_hidden_after_its_re
     assert_eq!(world.http.remove(0).headers[1].1.0, "later value");
 
     world.disk.tables.0 = snapshot;
+    world.route.generation = tidewell_model::era::Era::SECOND.start();
     world.change_leader();
     world.pass(260);
-    answer_with(world, 200, &[], HttpBody::Text("hunter2, later value".into()));
+    answer_with(world, 200, &[("echo", "later value")], HttpBody::Text("hunter2, later value".into()));
     let reply = only_reply(world);
-    assert!(!reply.contains("hunter2"), "{reply}");
-    assert!(!reply.contains("later value"), "known issue: an answer shows a secret that a restore has lost");
+    assert!(reply.ends_with(r#""status":200,"withheld":true,"headers":{}}"#), "{reply}");
+
+    world.handle_next("a", Ok(json("1")), vec![request()]);
+    world.pass(10);
+    answer_with(world, 200, &[], HttpBody::Text("got hunter2".into()));
+    assert!(only_reply(world).contains("got [secret]"), "a later request's answer is shown");
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The shard, driven through its public interface as a node would drive it.
 
+mod addresses;
 mod allowance;
 mod alternation;
 mod backlogs;

@@ -37,7 +37,10 @@ pub fn json(text: &str) -> Json {
 }
 
 pub fn code_of(answer: Answer) -> ErrorCode {
-    expect!(Refusal::Error, answer.unwrap_err()).code
+    match answer.unwrap_err() {
+        Refusal::Error(error) | Refusal::Kept(error) => error.code,
+        other => panic!("{other:?}"),
+    }
 }
 
 pub fn failed(code: EventErrorCode) -> Outcome {
@@ -121,7 +124,13 @@ pub fn reply_to() -> Option<ReplyTo> {
 }
 
 pub fn letter(program: &str, payload: &str) -> Letter {
-    Letter { program: name(program), stream: name("add"), payload: json(payload), reply_to: None }
+    Letter {
+        tenant: None,
+        program: name(program),
+        stream: name("add"),
+        payload: json(payload),
+        reply_to: None,
+    }
 }
 
 pub fn send(target: &str, letter: Letter) -> Effect {

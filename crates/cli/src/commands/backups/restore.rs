@@ -9,11 +9,13 @@ use serde_json::json;
 use tidewell_model::Name;
 use tidewell_model::backup::{Occupancy, Piece, RestoreStep, Restoring, StoredRow, found};
 use tidewell_model::storage::Table;
+use tidewell_model::version::SIXTH;
 use tidewell_store::Kind;
 use ureq::http::Method;
 
 use super::source::Source;
 use super::{Counts, NOTHING, detached, moment, one_space, steps_of, take_all, take_steps};
+use crate::client::cluster::Cluster;
 use crate::client::{Client, Request, is_refusal};
 use crate::commands::connection::{Connection, InSpace};
 use crate::output;
@@ -61,6 +63,7 @@ impl Restore {
         let mut counts = Counts::default();
         let (headers, progress) =
             run.prepare(&mut source, &mut counts, self.accept_lost_secrets).context(NOTHING)?;
+        let cluster = run.client.call(&Request::new(Method::GET, "/v1/cluster")).context(NOTHING)?.parse()?;
         let began = Instant::now();
         if progress == Progress::Unwritten {
             run.begin(&headers)?;
@@ -83,6 +86,12 @@ impl Restore {
         // No token that is signed after this command may seem older than the restore.
         std::thread::sleep(SECOND.saturating_sub(began.elapsed()));
         eprintln!("{UNKNOWN}");
+        if let Cluster { id: Some(id), version: SIXTH.., .. } = cluster {
+            eprintln!(
+                "New spaces take only tokens that are signed with this cluster's own key. Give your servers the key that \
+                 `tidewell token --signing-key --cluster {id}` prints"
+            );
+        }
         let Counts { spaces, documents } = counts;
         output::line(match self.connection.json {
             true => json!({ "takenAt": taken_at, "spaces": spaces, "documents": documents }).to_string(),

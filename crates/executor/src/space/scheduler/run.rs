@@ -403,12 +403,13 @@ impl Space {
         }
     }
 
-    pub(super) fn finish(&mut self, cx: &mut Context, id: JobId, output: RunOutput) {
+    pub(super) fn finish(&mut self, cx: &mut Context, id: JobId, mut output: RunOutput) {
         if let Some(index) = self.index_of(id) {
             return self.on_entries(id, index, output.outcome);
         }
         match self.scheduler[id].task {
             Task::Handle(_) => {
+                output.effects.iter_mut().for_each(|it| it.settle_tenant(&self.name, cx.cluster_version));
                 self.finish_handler(cx, id, output);
                 self.withdraw_latecomer(cx);
             }

@@ -302,7 +302,7 @@ mod tests {
         let sends = |address: &str| {
             let names: Vec<Name> = address.split('/').map(|name| name.parse().unwrap()).collect();
             let (program, stream) = (names[1].clone(), names[2].clone());
-            let letter = Letter { program, stream, payload: Json::NULL, reply_to: None };
+            let letter = Letter { tenant: None, program, stream, payload: Json::NULL, reply_to: None };
             may(&["send:a/b", "send:c/", "send:far/d/_e", "send:home/f/g"], Access::Send(&names[0], &letter))
         };
         for address in ["home/a/b", "home/c/any", "far/d/_e", "home/f/g", "home/me/_any"] {

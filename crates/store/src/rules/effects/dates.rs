@@ -1,7 +1,10 @@
-//! Keeping from a name's next tenant what no farewell can stop: the letters of a space that the former one never
-//! heard from, and all those for a shard that was given up. Only clocks can order these, so each letter has a date.
+//! Keeping from a name's next tenant the letters of version 5, which name no tenant.
+//!
+//! A name that is vacated at version 6 refuses them all. Before that, only clocks can order those that no farewell
+//! stops: the letters of a space that the former tenant never heard from, and those for a shard that was given up.
 
 use tidewell_model::outbox::Parcel;
+use tidewell_model::version::SIXTH;
 use tidewell_model::{Doubt, Millis, Name, UnixMs};
 
 use crate::format::rows::{VACATED, Vacated};
@@ -10,6 +13,9 @@ use crate::rules::Edit;
 
 /// What any right clocks put this far apart, no others put within their tolerance.
 pub const CLEAR_GAP: Millis = 2 * Doubt::TOLERANCE;
+
+/// In place of a time, for what happens at version 6. It follows each letter that names no tenant, whatever its date.
+pub const AFTER_ALL_DATES: UnixMs = UnixMs::MAX;
 
 impl Edit<'_> {
     pub(super) fn dated(&self, target: &Name, parcel: Parcel, date: UnixMs) -> Parcel {
@@ -35,6 +41,10 @@ impl Edit<'_> {
 
     /// Notes the end of a deletion. False if that has to wait.
     pub(in crate::rules) fn vacate(&mut self) -> Result<bool> {
+        if self.setting.version >= SIXTH {
+            self.set_vacated_at(AFTER_ALL_DATES);
+            return Ok(true);
+        }
         let now = self.setting.now;
         if self.was_vacated_by_a_fast_clock()? {
             self.outlast_strangers_letters();
@@ -54,7 +64,9 @@ impl Edit<'_> {
         Ok(self.vacated_at()? > self.setting.now.latest() + CLEAR_GAP + Doubt::TOLERANCE)
     }
 
-    pub(super) fn predates_tenant(&mut self, date: UnixMs) -> Result<bool> {
+    pub(super) fn predates_tenant(&mut self, date: Option<UnixMs>) -> Result<bool> {
+        let is_for_good = self.vacated_at()? == AFTER_ALL_DATES;
+        let Some(date) = date.filter(|_| !is_for_good) else { return Ok(is_for_good) };
         // The clocks were ahead then, so all that is sent now would look older.
         if self.was_vacated_by_a_fast_clock()? {
             self.set_vacated_at(0);

@@ -61,9 +61,9 @@ impl Edit<'_> {
             self.counters.effects_accepted += 1;
             self.receive(source, row)?;
         }
-        // A deletion must know of a source whose very first letter has to wait.
+        // A deletion that bids farewell must know of a source whose very first letter has to wait.
         if mark.head() != old_head
-            || self.tells_tenants_to(source)
+            || self.exchanges_farewells_with(source)
                 && self.row_of_partner(&MARKS, |cache| &mut cache.marks, source)?.is_none()
         {
             self.put(&MARKS, source, &mark);
@@ -196,7 +196,7 @@ impl Edit<'_> {
             Err(problem @ Problem::Malformed(_)) => return Ok(Some(problem.into_error().message)),
             installed => installed?,
         };
-        let named = sender_name(source, tenant);
+        let (named, present) = (sender_name(source, tenant), self.tenant());
         let open =
             installed.filter(|row| source == space || row.program.accepts_effects_from(&named, sender));
         Ok(match open {
@@ -204,9 +204,14 @@ impl Edit<'_> {
             None => Some(format!(
                 "the space {space:?} has no program {program:?} whose acceptFrom admits \"{named}/{sender}\""
             )),
-            Some(_) if date.map_or(Ok(false), |date| self.predates_tenant(date))? => Some(format!(
-                "the space {space:?} has been deleted or given up since this was sent, and a retry would go to its next tenant"
+            Some(_) if let Some(meant) = letter.tenant.filter(|&meant| meant != present) => Some(format!(
+                "the space {space:?} has the tenant {present}, but the send is for the tenant {meant}; if the present \
+                 one is meant, send to \"{}/{program}/{stream}\"",
+                sender_name(space, present)
             )),
+            Some(_) if letter.tenant.is_none() && source != space && self.predates_tenant(date)? => {
+                Some(format!("the space {space:?} has been deleted or given up since this was sent"))
+            }
             // Within the space, a bounce would take as much room as the event.
             Some(_) if source != space && !self.cut_off_among([program])?.is_empty() => Some(format!(
                 "the confined program \"{space}/{program}\" takes no sends, since its events fill its space"

@@ -1,46 +1,37 @@
-//! Keeping what was sent to one tenant from the next, without a clock.
+//! Keeping what was sent to one tenant from the next, until the cluster has version 6.
 //!
-//! A sender does not know its target's tenant. So a deletion tells each space that may hold something for it, and ends
+//! No letter names its target's tenant. So a deletion tells each space that may hold something for it, and ends
 //! only once they have taken that in. Each takes it only after its earlier letters have been refused, and notes how
 //! far it had got, so that its earlier timers and retries fail.
 
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::Parcel;
+use tidewell_model::version::SIXTH;
 use tidewell_model::{Cause, EventError, EventErrorCode, Name, Tenant, mark};
 
-use crate::format::rows::{FAREWELLS, Farewell, OUTBOX, TIMERS, Timer, TimerKey};
-use crate::format::{Span, decode, pair_in};
+use crate::format::rows::{FAREWELLS, Farewell, OUTBOX};
 use crate::problem::{Result, absent_if_malformed};
 use crate::rules::Edit;
-
-const TIMERS_PER_STEP: usize = 64;
 
 impl Edit<'_> {
     pub(in crate::rules) fn tells_tenants_to(&self, partner: &Name) -> bool {
         partner != self.space()
     }
 
+    pub(in crate::rules) fn exchanges_farewells_with(&self, partner: &Name) -> bool {
+        self.setting.version < SIXTH && self.tells_tenants_to(partner)
+    }
+
     /// For the target of a delayed send, whose deletion must know of this space before any letter has come.
     pub(super) fn make_known_to(&mut self, target: &Name) -> Result<()> {
-        if self.tells_tenants_to(target) && self.last_row_for(target)?.is_none() {
+        if self.exchanges_farewells_with(target) && self.last_row_for(target)?.is_none() {
             self.send(target, Hops::NONE, Cause::NONE, Parcel::Inquiry)?;
         }
         Ok(())
     }
 
-    /// The same for some of the timers beyond `after`. Gives the last that it looked at, unless it is done.
-    pub fn make_timers_known(&mut self, after: Option<TimerKey>) -> Result<Option<TimerKey>> {
-        let mut timers = Vec::new();
-        self.stored.scan(&TIMERS, &Span::all().after(after.as_ref()), |key, row| {
-            timers.extend(pair_in(key).zip(decode::<Timer>(row).map(|timer| timer.target)));
-            Ok(timers.len() < TIMERS_PER_STEP)
-        })?;
-        timers.iter().try_for_each(|(_, target)| self.make_known_to(target))?;
-        Ok(timers.get(TIMERS_PER_STEP - 1).map(|(key, _)| *key))
-    }
-
     pub(in crate::rules) fn bid_farewell(&mut self, partner: &Name) -> Result<()> {
-        if self.tells_tenants_to(partner) && !self.outgoing.contains_key(partner) {
+        if !self.outgoing.contains_key(partner) {
             self.send(partner, Hops::NONE, Cause::NONE, Parcel::Farewell(self.tenant()))?;
             self.disown_rows_for(partner);
         }

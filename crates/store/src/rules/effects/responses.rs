@@ -65,24 +65,28 @@ impl Edit<'_> {
             let asked = retry_after(&headers, self.setting.now.wall).or((status == 429).then_some(0));
             return self.retry_request(key, pending, &answered(), asked);
         }
+        // A lost commit may have recorded another value, which an attempt has carried and this answer quotes.
+        let withheld =
+            has_secret(&pending.request) && self.may_have_lost_commits_after(pending.queued_at.max(key.1));
+        let shown = if withheld { Shown::default() } else { shown };
         match (pending.request.reply_to.is_some(), body) {
             (true, HttpBody::CutOff(message)) => {
                 let cause = network_error(&pending, message);
                 self.retry_request(key, pending, &cause, None)
             }
-            (true, HttpBody::Unusable(fault)) => {
+            (true, HttpBody::Unusable(fault)) if !withheld => {
                 self.give_up_request(key, pending, format!("{}, with a body {fault}", answered()))
             }
             (true, _) => {
                 self.remove_request(key, Some(&pending.request));
-                self.answer_request(key, &pending, Reply { context: None, status, shown })
+                self.answer_request(key, &pending, Reply { context: None, status, withheld, shown })
             }
             (false, _) if (200..300).contains(&status) => {
                 self.remove_request(key, Some(&pending.request));
                 self.conclude_retry(key.1, &pending, Ok(Json::of(&())))
             }
             // The record of what it carried before has ended with its first failure.
-            (false, _) if pending.attempt > 1 && has_secret(&pending.request) => {
+            (false, _) if withheld || pending.attempt > 1 && has_secret(&pending.request) => {
                 let cause =
                     format!("{}; its body is not shown, since it may quote an earlier secret", answered());
                 self.give_up_request(key, pending, cause)
@@ -117,6 +121,8 @@ struct Reply<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     context: Option<&'a Json>,
     status: u16,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    withheld: bool,
     #[serde(flatten)]
     shown: Shown,
 }

@@ -45,13 +45,16 @@ impl Edit<'_> {
         place: RowPlace,
         (sender, attempt): (&Name, u32),
         cause: Cause,
-        Letter { program, stream, payload, reply_to }: Letter,
+        Letter { tenant, program, stream, payload, reply_to }: Letter,
         error: EventError,
     ) {
         let id = EventId::Effect { source: self.space().clone(), target: target.clone(), place };
-        let again = match reply_to {
-            Some(_) => Again::Never,
-            None => Again::Letter { sender: sender.clone(), target: target.clone(), stream: stream.clone() },
+        let again = match (reply_to, tenant, sender.clone(), target.clone(), stream.clone()) {
+            (Some(_), ..) => Again::Never,
+            (None, None, sender, target, stream) => Again::Letter { sender, target, stream },
+            (None, Some(tenant), sender, target, stream) => {
+                Again::LetterFor { sender, target, tenant, stream }
+            }
         };
         let (target, stream, failed_at) =
             (Some(target.clone()), stream.as_str().into(), self.setting.now.wall);
@@ -347,8 +350,11 @@ impl Edit<'_> {
                 let event = self.new_event(program, stream, payload, source);
                 self.requeue(Event { id: id.clone(), key, attempt, cause, ..event })?
             }
-            Again::Letter { sender, target, stream } => {
-                let letter = Letter { program, stream, payload, reply_to: None };
+            ref again @ (Again::Letter { ref sender, ref target, ref stream }
+            | Again::LetterFor { ref sender, ref target, ref stream, .. }) => {
+                let tenant = if let Again::LetterFor { tenant, .. } = *again { Some(tenant) } else { None };
+                let (sender, target) = (sender.clone(), target.clone());
+                let letter = Letter { tenant, program, stream: stream.clone(), payload, reply_to: None };
                 self.check_may_send_again(&sender, Access::Send(&target, &letter))?;
                 let EventId::Effect { place: first, .. } = id else { return Err(FAILURES.malformed()) };
                 refuse_if(self.outlived(&target, |it| first.number <= it.last_row)?)?;

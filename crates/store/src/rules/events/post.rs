@@ -31,10 +31,12 @@ impl Edit<'_> {
                 FirstAnswer::Posted(seq, leadership) => (seq, leadership),
                 FirstAnswer::Seq(seq) => (seq, Leadership::NONE),
                 FirstAnswer::NotFound => {
-                    self.check_stream(&program, &stream)?;
-                    return Err(Problem::not_found(
-                        "the stream did not exist when this idempotency key was first used, so post under a new key",
-                    ));
+                    let since = "the stream did not exist when this idempotency key was first used, so post under a new key";
+                    return match self.check_stream(&program, &stream) {
+                        Ok(()) => Ok(Err(ApiError::new(ErrorCode::NotFound, since).kept())),
+                        Err(Problem::Refused(error)) => Ok(Err(error.kept())),
+                        Err(problem) => Err(problem),
+                    };
                 }
                 _ => return Err(STAMPED_KEYS.malformed()),
             };
@@ -50,7 +52,7 @@ impl Edit<'_> {
             Err(Problem::Refused(error)) if error.code == ErrorCode::NotFound && claim.is_some() => {
                 self.check_room_for(Growth::New)?;
                 self.keep_first_answer(claim, FirstAnswer::NotFound);
-                return Ok(Err(error));
+                return Ok(Err(error.kept()));
             }
             checked => checked?,
         }

@@ -19,16 +19,16 @@ const LABELS: [(ErrorCode, &str); 4] = [
 pub(in crate::rules) fn kept_refusal(text: &str) -> ApiError {
     let labelled = LABELS.iter().find_map(|(code, label)| Some((*code, text.strip_prefix(label)?)));
     let (code, message) = labelled.unwrap_or((ErrorCode::VersionMismatch, text));
-    ApiError::new(code, message)
+    ApiError::new(code, message).kept()
 }
 
 impl Edit<'_> {
     /// An edit of its own, since the one that was refused may have begun to write. Without room for it, it fails as
     /// any write to a full space does, which leaves the key open.
-    pub fn keep_refusal(&mut self, claim: Claim, error: &ApiError) {
+    pub fn keep_refusal(&mut self, claim: Claim, error: ApiError) -> ApiError {
         let label = LABELS.iter().find(|(code, _)| *code == error.code && !error.leaves_key_open());
-        if let Some((_, label)) = label {
-            self.keep_first_answer(Some(claim), FirstAnswer::Mismatch(format!("{label}{}", error.message)));
-        }
+        let Some((_, label)) = label else { return error };
+        self.keep_first_answer(Some(claim), FirstAnswer::Mismatch(format!("{label}{}", error.message)));
+        error.kept()
     }
 }

@@ -55,7 +55,13 @@ impl Shard {
         if matches!(&answer, Err(Problem::Refused(error)) if error.code == ErrorCode::Overloaded) {
             self.totals.counters.overload_refusals += 1;
         }
-        if let Some(result) = answer.map_err(|problem| report(context, space, problem)).transpose() {
+        let answer = answer.map_err(|problem| match problem {
+            Problem::Refused(error) if error.is_kept && self.version >= tidewell_model::version::SIXTH => {
+                tidewell_model::request::Refusal::Kept(error)
+            }
+            problem => report(context, space, problem),
+        });
+        if let Some(result) = answer.transpose() {
             let Output { held, immediate, .. } = context.out;
             if is_for_running_ahead { immediate } else { held }.push(asker.reply(result));
         }
@@ -218,21 +224,22 @@ impl Shard {
         self.write_under_key(call, |edit, claim| edit.write_guarded(write, guard, claim)).map(Some)
     }
 
-    /// The rule hands out its claim if the key is new, so that a refusal can be kept under it.
+    /// The rule hands out its claim if the key is new, so that a refusal can be kept under it. Its inner error is kept
+    /// already.
     fn write_under_key<T>(
         &mut self,
         call: &mut Call<'_, '_>,
         rule: impl FnOnce(&mut Edit<'_>, &mut Option<Claim>) -> Result<std::result::Result<T, ApiError>>,
     ) -> Result<T> {
         let mut claim = None;
-        let verdict = self.edit(call.context, call.space, |edit| rule(edit, &mut claim));
-        if let (Err(Problem::Refused(error)), Some(claim)) = (&verdict, claim) {
-            self.edit(call.context, call.space, |edit| {
-                edit.keep_refusal(claim, error);
-                Ok(())
-            })?;
+        match (self.edit(call.context, call.space, |edit| rule(edit, &mut claim)), claim) {
+            (Err(Problem::Refused(error)), Some(claim)) => {
+                let error =
+                    self.edit(call.context, call.space, |edit| Ok(edit.keep_refusal(claim, error)))?;
+                Err(Problem::Refused(error))
+            }
+            (verdict, _) => verdict?.map_err(|error| Problem::Refused(error.kept())),
         }
-        verdict?.map_err(Problem::Refused)
     }
 
     fn answer_or_wait(&mut self, call: &mut Call<'_, '_>, status: EventStatus, wait: Millis) -> Answer {
