@@ -22,3 +22,5 @@ Nor can a time of the restore that lies in the future be lowered. Clocks that we
 `known_issue_a_token_from_a_fast_clock_outlasts_…` and `known_issue_a_restore_under_clocks_that_are_all_ahead_…` show the two.
 
 **Tests.** `a_cluster_that_is_restored_under_its_old_secret_…` in `cli/tests/api/put_back.rs`, and `a_name_that_was_vacant_in_the_backup_…` in `store/tests/shard/backups.rs`.
+
+**Ended in 0.6.0,** by [one rule](../what-a-restore-forgets.md). Its tests have replaced those of the known issue.

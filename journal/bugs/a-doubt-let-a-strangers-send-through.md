@@ -16,3 +16,5 @@
 | Commit no send to another space in a dispute | The store cannot hold back one run, and the executor does not know which send is a first. So all programs that send would stand still. Not built. |
 
 **Tests.** `so_do_those_whose_target_is_deleted_while_a_clock_disputes_the_time`, `known_issue_a_first_send_from_a_dispute_…`.
+
+**Ended in 0.6.0,** by [one rule](../addresses-name-tenants.md). Its tests have replaced those of the known issue.

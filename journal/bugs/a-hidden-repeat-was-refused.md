@@ -11,3 +11,5 @@
 **Still open.** If the space is deleted or the secret withdrawn between the two copies, the refusal has the same bytes as a first copy's, and nothing can be barred or asked any more. Calling each such refusal open would turn the `AuthError` of every deleted tenant's write into an error that asks for a repeat. Keys that outlive the deletion would break its promise to erase. `known_issue_a_deleted_spaces_refusal_of_a_hidden_copy_looks_final` shows it.
 
 **Tests.** "a write that a full space has refused takes no effect through a hidden copy" and the two after it, "the 401 of a copy that the client did not send leaves the outcome open", and `a_token_that_expires_on_the_way_leaves_the_outcome_open`.
+
+**Ended in 0.6.0,** by [one rule](../kept-refusals.md). Its tests have replaced those of the known issue.

@@ -11,3 +11,5 @@
 **Still open.** A repeat with a weaker token gets a final 403. The gateway cannot tell it from a first attempt. Calling it `retryable` would have clients repeat every forbidden write, and keeping it under the key would let a token that may only read fill its space. The npm package and the command know of their own attempts, and report an unknown outcome.
 
 **Tests.** `a_refused_token_leaves_a_keyed_write_open`, `known_issue_a_weaker_tokens_refusal_…`.
+
+**Ended in 0.6.0,** by [one rule](../kept-refusals.md). Its tests have replaced those of the known issue.

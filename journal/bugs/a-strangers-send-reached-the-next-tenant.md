@@ -23,3 +23,5 @@ If a name's time turns out to lie in the future, the clocks were ahead, and it i
 **What stays.** These three kinds need most clocks to be right, as timers do, and [no doubt at the sender](a-doubt-let-a-strangers-send-through.md). A timer whose target was deleted before `finalize` still fires: 0.4.0 stored neither the time of a deletion nor when a timer without a key was set, so both orders leave the same rows.
 
 **Tests.** In `store/tests/shard/farewells.rs`: `a_strangers_first_sends_…` and the three after it, and `known_issue_a_timer_whose_target_was_deleted_before_version_5_…`.
+
+**Ended in 0.6.0,** by [one rule](../addresses-name-tenants.md). Its tests have replaced those of the known issue.

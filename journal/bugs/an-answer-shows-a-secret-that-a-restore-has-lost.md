@@ -19,3 +19,5 @@
 **The simulator.** Its server had been made to forget all earlier secrets at a restore. It now forgets only those of attempts after the first snapshot may have been taken, and quotes the others.
 
 **Test.** `store/tests/shard/http.rs`: `known_issue_a_secret_that_was_set_after_a_snapshot_…`, which is expected to fail.
+
+**Ended in 0.6.0,** by [one rule](../what-a-restore-forgets.md). Its tests have replaced those of the known issue.

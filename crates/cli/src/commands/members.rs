@@ -112,8 +112,9 @@ pub struct Recover {
 #[derive(Deserialize)]
 pub(super) struct Survey {
     pub groups: Vec<Stranded>,
-    /// A node of 0.2.0 does not say.
-    fenced: Option<Vec<String>>,
+    /// Giving up fences none.
+    #[serde(default)]
+    fenced: Vec<String>,
 }
 
 #[derive(Deserialize)]
@@ -142,12 +143,10 @@ impl Recover {
                 output::line("\nNothing was changed. To go on, add --accept-data-loss.")?;
             }
         }
-        match fenced.filter(|_| self.accept_data_loss && !self.connection.json).as_deref() {
-            Some([]) => output::line("\nThis run fences no store.")?,
-            Some(stores) => {
-                output::line(format!("\nThe survivors fence {} as they go on.", stores.join(", ")))?
-            }
-            None => {}
+        match &fenced[..] {
+            _ if !self.accept_data_loss || self.connection.json => {}
+            [] => output::line("\nThis run fences no store.")?,
+            stores => output::line(format!("\nThe survivors fence {} as they go on.", stores.join(", ")))?,
         }
         let left = groups.iter().filter(|it| it.survivors.is_empty() || !it.silent.is_empty()).count();
         ensure!(left == 0 || !self.accept_data_loss, "{left} groups were not recovered");

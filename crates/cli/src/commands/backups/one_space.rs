@@ -226,11 +226,8 @@ impl Run<'_> {
             let handled = hook_keys.iter().filter(|(seq, _)| !outline.pending_hooks.contains(seq));
             self.send_rows(handled.map(|(_, row)| row), put_back)?;
             for rows in batches(pending.into_iter().map(|(_, row)| row), WORK_IN_A_STEP, BYTES_IN_A_STEP) {
-                let count = remarks.is_gone.len() + rows.len();
                 let marks = self.step(PutBack::Rows(rows))?.unwrap_or_default();
                 remarks.is_gone.extend(marks.chars().map(|mark| mark != STILL_PENDING));
-                // A store of 0.4.0 does not say.
-                remarks.is_gone.resize(count, true);
             }
             self.replace_documents(&mut after, &documents)
         })?;
