@@ -84,3 +84,11 @@ A `backup --follow` of the earlier release lost no point throughout.
 
 Going back after finalizing had a trap. A restore checked only headers and secrets before it began, so the latest point's later documents were refused half way. The new cluster then held an unfinished restore,
 and refused the right backup too. Now one row of each format is checked first.
+
+## Leaving version 4 behind
+
+0.6.0 has no gate for version 5 in its rules, so it cannot write version 4. But a folder of format 4, or an earlier one, must still open, and a rolling upgrade of a cluster that was never finalized must not change anything.
+
+Refusing the folder by its label would have met the second need and not the first. A folder cannot tell the two cases apart, but a link can. A node that meets a store of an earlier release, while both have version 4, refuses the link and stops with advice. It can have led nothing beside that store, and its label rises only with its map. If all nodes have stopped, no such store is met, and the first controller raises the cluster to version 5.
+
+The decoder for 0.4.0's deltas stays for the same reason: the log of such a folder holds them, and so can that of a cluster which was finalized just before.

@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::clients::Clients;
-use crate::check::history::{Attempt, Entry, Micros};
+use crate::check::history::{Attempt, Entry};
 use crate::check::script::{CallBody, SECRET, Tag, mix};
 
 const SLOWEST_MS: u64 = 1_500;

@@ -26,7 +26,7 @@ const RESERVED_HEADERS: [&str; 6] =
 impl Run {
     pub(super) fn send(&mut self, args: &mut Arguments<'_>) -> Result<(), Refusal> {
         let hops = self.job.event("ctx.send")?.hops;
-        let ((target, tenant), program, stream) = self.address(&args.string("an address")?)?;
+        let (target, tenant, program, stream) = self.address(&args.string("an address")?)?;
         let payload = args
             .json(Bound { what: &"the payload", max_bytes: PAYLOAD_BYTES }, &self.views)?
             .unwrap_or(Json::NULL);
@@ -92,7 +92,7 @@ impl Run {
         )
     }
 
-    fn address(&self, address: &str) -> Result<((Name, Option<Tenant>), Name, Name), Refusal> {
+    fn address(&self, address: &str) -> Result<(Name, Option<Tenant>, Name, Name), Refusal> {
         let mut parts = address.rsplitn(3, '/');
         let (Some(stream), Some(program)) = (parts.next(), parts.next()) else {
             let shown = excerpt(address);
@@ -100,8 +100,9 @@ impl Run {
                 "the address {shown:?} must be \"program/stream\" or \"space/program/stream\""
             )));
         };
-        let space = parts.next().map_or_else(|| Ok((self.job.space.clone(), None)), space_and_tenant)?;
-        Ok((space, Name::new(program)?, Name::new(stream)?))
+        let (space, tenant) =
+            parts.next().map_or_else(|| Ok((self.job.space.clone(), None)), space_and_tenant)?;
+        Ok((space, tenant, Name::new(program)?, Name::new(stream)?))
     }
 
     fn reply_to(&self, args: &mut Arguments<'_>) -> Result<Option<ReplyTo>, Refusal> {
