@@ -371,7 +371,13 @@ impl Replay<'_> {
                 assert_eq!(code, Some(EventErrorCode::NoHandler), "{place}");
                 continue;
             };
-            assert_eq!((&handled.outcome, &handled.effects), (&output.outcome, &output.effects), "{place}");
+            // The executor adds a failed run's seed, and the tenant of each address.
+            let mut asked = handled.effects.clone();
+            asked.retain(|it| handled.outcome.is_ok() || !matches!(it, Effect::KeepSeed(_)));
+            for effect in &mut asked {
+                effect.settle_tenant(&self.state.space, 0);
+            }
+            assert_eq!((&handled.outcome, &asked), (&output.outcome, &output.effects), "{place}");
             for effect in output.effects {
                 let Effect::Send { target, letter, delay_ms, .. } = effect else { unreachable!() };
                 sent.entry((self.state.space.clone(), target))

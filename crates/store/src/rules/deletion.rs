@@ -190,6 +190,7 @@ impl Edit<'_> {
             return Ok(());
         }
         if is(PROGRAMS.table, PROGRAMS.tag)
+            && self.has_farewells()
             && let Some(Installed { program, .. }) = decode(row)
             && program.accept_from.iter().any(|entry| entry == "*")
         {

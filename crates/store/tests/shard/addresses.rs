@@ -21,7 +21,7 @@ fn with_two_spaces(version: u8, scenario: impl Fn(&mut World)) {
     });
 }
 
-fn for_tenant(tenant: Tenant, mut effect: Effect) -> Effect {
+pub fn for_tenant(tenant: Tenant, mut effect: Effect) -> Effect {
     let Effect::Send { letter, .. } = &mut effect else { panic!("it is no send") };
     letter.tenant = Some(tenant);
     effect

@@ -40,7 +40,11 @@ fn a_deletion_waits_for_the_outbox_and_leaves_only_a_tombstone_through_any_chang
         let of_key = (world.aging_keys("gone", 'f')[0].0, Some(b'f'));
         assert_eq!(
             left,
-            [&header[..], &[(Table::Data, Some(b's')), (Table::History, Some(b'p')), of_key]].concat()
+            [
+                &header[..],
+                &[(Table::Data, Some(b'D')), (Table::Data, Some(b's')), (Table::History, Some(b'p')), of_key]
+            ]
+            .concat()
         );
         assert_eq!(world.get("b", "doc").as_deref(), Some("1"));
 

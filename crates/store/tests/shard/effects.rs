@@ -52,7 +52,11 @@ fn effects_in_flight_in_format_1_arrive_once_under_their_old_ids_and_ahead_of_ne
         let mut old = vec![(world.keys(Table::Data, "b", 'm').remove(0), vec![1, 2])];
         old.push((world.keys(Table::Data, "a", 's').remove(0), vec![1, 0, 3]));
         for (key, row) in world.keys(Table::Queues, "a", 'o').into_iter().zip(rows) {
-            old.push((key, postcard::to_stdvec(&(1u8, row.place.number, 1u8, row.parcel)).unwrap()));
+            let (sender, letter) = row.parcel.letter().unwrap();
+            old.push((
+                key,
+                postcard::to_stdvec(&(1u8, row.place.number, 1u8, 0u8, sender, 1u8, letter)).unwrap(),
+            ));
         }
         world.disk.tables.0.extend(old.into_iter().map(|(key, row)| (key, bytes::Bytes::from(row))));
         world.change_leader();
@@ -220,8 +224,9 @@ fn timers_that_fell_due_during_an_outage_each_fire_once() {
     let rows = world.outbox("a", "b");
     assert_eq!((rows.len(), world.status("a").pending_effects), (30_000, 30_000));
     let is_in_place = |row: &tidewell_model::outbox::OutboxRow| {
-        matches!(&row.parcel, tidewell_model::outbox::Parcel::Letter { letter, .. }
-            if letter.payload == json(&(row.place.number - 1).to_string()))
+        row.parcel
+            .letter()
+            .is_some_and(|(_, letter)| letter.payload == json(&(row.place.number - 1).to_string()))
     };
     assert!(rows.iter().all(is_in_place));
 }

@@ -145,7 +145,7 @@ fn the_stored_format_has_not_changed() {
 
     let rows = &world.disk.tables.0;
     let families: BTreeSet<_> = rows.keys().map(|(table, key)| (table, key.get(10))).collect();
-    assert_eq!(families.len(), 50, "the header's rows and every family of rows");
+    assert_eq!(families.len(), 52, "the header's rows and every family of rows");
     let mut dump = String::new();
     for ((table, key), row) in rows {
         writeln!(dump, "{table:?} {} {}", key.escape_ascii(), row.escape_ascii()).unwrap();

@@ -149,7 +149,9 @@ fn a_key_lasts_for_the_retention_though_the_first_headers_are_old() {
             world.route.range.first = at;
         }
         world.change_leader();
-        assert_eq!(listed(&mut world), Err(Refusal::Unsure));
+        assert!(
+            matches!(listed(&mut world), Err(Refusal::Error(it)) if it.message.contains("still reading"))
+        );
         world.pass(RETENTION - 100);
         assert_eq!(posted(&mut world), id);
         world.pass(RETENTION / 2);

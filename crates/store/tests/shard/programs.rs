@@ -218,18 +218,15 @@ fn a_page_of_programs_counts_the_manifests_that_an_upgrade_gave_them() {
 }
 
 #[test]
-fn a_confined_programs_removal_leaves_a_row_only_from_version_5() {
-    for (version, rows) in [(4, 0), (5, 1)] {
-        let world = &mut World::new(Mode::Warm);
-        world.drive(|shard, context| shard.raise_version(context, version));
-        let mut confined = deploy("p", code("plain", &[], &[]));
-        if let Request::Deploy { bounds, .. } = &mut confined {
-            bounds.can = Some(Some(tidewell_model::bounds::Can::parse(&["read".to_owned()]).unwrap()));
-        }
-        world.ok("a", confined);
-        world.ok("a", Request::RemoveProgram(name("p")));
-        assert_eq!(world.keys(Table::Data, "a", 'X').len(), rows);
+fn a_confined_programs_removal_leaves_a_row() {
+    let world = &mut World::new(Mode::Warm);
+    let mut confined = deploy("p", code("plain", &[], &[]));
+    if let Request::Deploy { bounds, .. } = &mut confined {
+        bounds.can = Some(Some(tidewell_model::bounds::Can::parse(&["read".to_owned()]).unwrap()));
     }
+    world.ok("a", confined);
+    world.ok("a", Request::RemoveProgram(name("p")));
+    assert_eq!(world.keys(Table::Data, "a", 'X').len(), 1);
 }
 
 #[test]

@@ -202,9 +202,7 @@ fn retry_the_undecided_send(world: &mut World) {
     world.jump(2 * HOUR);
     compare(world, 0);
     let [failure] = &world.failures("a")[..] else { panic!("{:?}", world.failures("a")) };
-    assert!(
-        failure.error.message.contains("cancelled in time") && world.keys(Table::Queues, "a", 'o').is_empty()
-    );
+    assert!(failure.error.message.contains("cancelled in time") && crate::timers::sent(world).is_empty());
     let retried = crate::expect!(Response::Event, world.ok("a", Request::RetryFailure(failure.id.clone())));
     let [placeholder, row] = world.outbox("a", "b").try_into().unwrap();
     let Parcel::Retry { first, attempt: 2, letter, .. } = row.parcel else { panic!("{row:?}") };

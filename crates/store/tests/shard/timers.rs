@@ -41,11 +41,9 @@ pub fn finish_marker(world: &mut World) {
 }
 
 pub fn sent(world: &mut World) -> Vec<String> {
-    let payload = |parcel| match parcel {
-        Parcel::Letter { letter, .. } => letter.payload.to_string(),
-        other => panic!("{other:?} is no letter"),
-    };
-    world.outbox("a", "b").into_iter().map(|row| payload(row.parcel)).collect()
+    // An empty row gives a listed timer its id.
+    let rows = world.outbox("a", "b").into_iter().filter(|row| row.parcel != Parcel::Inquiry);
+    rows.map(|row| row.parcel.letter().expect("it is a letter").1.payload.to_string()).collect()
 }
 
 #[test]
@@ -98,8 +96,9 @@ fn timers_that_are_due_end_with_their_program() {
     with_timers_due(|world| {
         run_next(world, vec![]);
         world.ok("a", Request::RemoveProgram(name("p")));
-        world.install("a");
         finish_marker(world);
+        world.install("a");
+        world.pass(1_000);
         assert_eq!(sent(world), [""; 0]);
     });
 }
@@ -194,7 +193,9 @@ fn a_wave_of_markers_is_refused_before_all_their_timers_are_read() {
     let world = &mut World::new(Mode::Warm);
     world.install("a");
     let large = format!("\"{}\"", "x".repeat(250_000));
-    (0..20).for_each(|_| world.emit("a", vec![send_later(&large, 100, None); 17]));
+    (0..20).for_each(|_| {
+        world.emit("a", vec![crate::addresses::for_tenant(0, send_later(&large, 100, None)); 17])
+    });
     world.post("a");
     world.pass(400);
     let handled = world.pending("a").iter().map(|event| handled(event.seq, vec![])).collect();

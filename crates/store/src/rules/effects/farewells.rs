@@ -18,8 +18,13 @@ impl Edit<'_> {
         partner != self.space()
     }
 
+    /// Only version 5 has them.
+    pub(in crate::rules) fn has_farewells(&self) -> bool {
+        self.setting.version == SIXTH - 1
+    }
+
     pub(in crate::rules) fn exchanges_farewells_with(&self, partner: &Name) -> bool {
-        self.setting.version < SIXTH && self.tells_tenants_to(partner)
+        self.has_farewells() && self.tells_tenants_to(partner)
     }
 
     /// For the target of a delayed send, whose deletion must know of this space before any letter has come.

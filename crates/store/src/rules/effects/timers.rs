@@ -294,7 +294,9 @@ impl Edit<'_> {
         {
             return self.fail_timer(timer, lack.into());
         }
-        if let Some(error) = self.outlived(&timer.target, |it| timer.set_at <= it.seq)? {
+        if timer.letter.tenant.is_none()
+            && let Some(error) = self.outlived(&timer.target, |it| timer.set_at <= it.seq)?
+        {
             return self.fail_timer(timer, error);
         }
         let Timer { sender, target, letter, cause, .. } = timer;
