@@ -181,8 +181,8 @@ fn a_whole_restore_can_be_run_again_wherever_it_was_interrupted() {
 #[test]
 fn also_once_a_space_with_a_secret_is_being_deleted_and_waits_for_a_closed_one() {
     let old = new_space();
-    let source = crate::support::source("on: { note() {} }");
-    old.send("PUT programs/p", json!({ "source": source, "acceptFrom": ["partner"] })).is(200);
+    let source = crate::support::source("on: { note: (ctx) => ctx.send('partner/p/note') }");
+    old.send("PUT programs/p", json!({ "source": source })).is(200);
     old.send("PUT secrets/key", json!("text")).is(200);
     Space::on(old.cluster.clone(), "partner").put("doc", 1);
     let backup = back_up(&old);
@@ -196,6 +196,7 @@ fn also_once_a_space_with_a_secret_is_being_deleted_and_waits_for_a_closed_one()
         let steps = [RestoreStep::Begin, RestoreStep::Write(rows.clone()), RestoreStep::Seal];
         steps.into_iter().chain(open).for_each(|step| take_step(&new, id, space, step));
     }
+    new.run("note", "null");
     let delete = || new.send_with("DELETE /v1/spaces/team", &[("idempotency-key", "leave")], "");
     delete().is(202);
 

@@ -318,6 +318,11 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Head<'_>, body: &mut
                 // Boxed, so that a post does not pay for the size of the others' futures.
                 route => Box::pin(follow_in_space(&scope, route, body)).await,
             }
+            // Without a key, each copy of a request gets one of its own.
+            .map_err(|error| ApiError {
+                is_kept: error.is_kept && matches!(head.headers.key.get(), Ok(Some(_))),
+                ..error
+            })
             .or_else(|error| match error.code.http_status() {
                 // A client that is only ever refused must learn the leader too, or each refusal costs two nodes.
                 429 => Ok(error_reply(&error)),
