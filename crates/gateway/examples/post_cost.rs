@@ -123,7 +123,13 @@ fn main() {
     let token_key = TokenKey::from_cluster_secret(b"a secret for measuring");
     let token = token_key.sign(&Claims::admin(u32::MAX.into()));
     let store = Arc::new(Store { started: Instant::now(), calls: Mutex::default() });
-    let config = Config { boot: 1, token_key, allow_faults: false, allowed_origins: Vec::new() };
+    let config = Config {
+        boot: 1,
+        token_key,
+        allow_faults: false,
+        allowed_origins: Vec::new(),
+        memory_bytes: 1 << 30,
+    };
     let gateway = Gateway::new(config, store.clone(), Default::default());
     let (range, leader) = (HashRange::ALL, NodeId(1));
     gateway.learn(&Route {

@@ -67,6 +67,8 @@ pub struct Config {
     pub token_key: TokenKey,
     pub allow_faults: bool,
     pub allowed_origins: Vec<AllowedOrigin>,
+    /// The node's `--memory`, which the bounds on watches grow with.
+    pub memory_bytes: usize,
 }
 
 pub struct Gateway {
@@ -86,7 +88,7 @@ pub struct Gateway {
 impl Gateway {
     /// `/metrics` shows what is in `registry`, and the gateway's own.
     pub fn new(config: Config, backend: Arc<dyn Backend>, registry: Registry) -> Arc<Self> {
-        let watches = Arc::<live::Watches>::default();
+        let watches = Arc::new(live::Watches::beside(config.memory_bytes));
         Arc::new(Self {
             allow_faults: config.allow_faults,
             tokens: auth::Verifier::new(config.token_key),

@@ -124,7 +124,8 @@ impl Rig {
         let cluster = Arc::new(Cluster { script: Mutex::new(script.into()), ..Cluster::default() });
         let token_key = TokenKey::from_cluster_secret(b"a secret for tests");
         let token = token_key.sign(&Claims::admin(1));
-        let config = Config { boot: 7, token_key, allow_faults, allowed_origins: Vec::new() };
+        let config =
+            Config { boot: 7, token_key, allow_faults, allowed_origins: Vec::new(), memory_bytes: 1 << 30 };
         let gateway = Gateway::new(config, cluster.clone(), Default::default());
         cluster.gateway.set(Arc::downgrade(&gateway)).unwrap();
         let (range, replicas) = (HashRange::ALL, vec![STORE]);

@@ -371,6 +371,7 @@ impl Node {
             token_key: self.secrets.token_key(),
             allow_faults: self.options.allow_faults,
             allowed_origins: self.options.allowed_origins.clone(),
+            memory_bytes: self.options.memory.as_u64() as usize,
         };
         let switchboard = self.switchboard.clone();
         let mut registry = Registry::default();

@@ -8,11 +8,10 @@ use tidewell_model::watch::{ChannelId, Position, Push, Target, TargetMap};
 use tidewell_model::{ApiError, DocId, ErrorCode, HashMap, Name, NodeId, Seq, Tenant, mark};
 use tokio::sync::Notify;
 
+use super::bounds::Bounds;
 use super::line::Lines;
 use super::topic::{Entry, ReaderId, Topic};
 
-pub const MAX_BYTES: usize = 512 << 20;
-pub const SPACE_BYTES: usize = 128 << 20;
 const TOPIC_BYTES: usize = 2_048;
 const READER_BYTES: usize = 512;
 
@@ -94,12 +93,6 @@ impl Space {
     }
 }
 
-/// New watchers are refused from the bounds on, so that those who are there can still grow by this much.
-fn room(of_space: usize, of_all: usize) -> usize {
-    let left = |used: usize, bound: usize| (bound + bound / 4).saturating_sub(used);
-    left(of_space, SPACE_BYTES).min(left(of_all, MAX_BYTES))
-}
-
 #[derive(Default)]
 struct Channel {
     /// Every push after the first that this node knew of has arrived, up to this one.
@@ -117,6 +110,7 @@ pub struct Hub {
     channels: BTreeMap<ChannelId, Channel>,
     chores: Vec<Chore>,
     upkeep: Option<Waker>,
+    bounds: Bounds,
     pub counts: Counts,
 }
 
@@ -125,6 +119,10 @@ pub fn overloaded() -> ApiError {
 }
 
 impl Hub {
+    pub fn within(bounds: Bounds) -> Self {
+        Self { bounds, ..Self::default() }
+    }
+
     pub fn next_number(&mut self) -> u64 {
         self.last_number += 1;
         self.last_number
@@ -146,7 +144,9 @@ impl Hub {
 
     pub fn join(&mut self, space: &Name, key: TopicKey) -> Result<(TopicId, ReaderId), ApiError> {
         let known = self.spaces.get(space);
-        if self.counts.bytes >= MAX_BYTES || known.is_some_and(|space| space.bytes >= SPACE_BYTES) {
+        if self.counts.bytes >= self.bounds.of_all
+            || known.is_some_and(|space| space.bytes >= self.bounds.of_space)
+        {
             return Err(overloaded());
         }
         let shared = known.and_then(|space| space.topics.get(&key)).copied();
@@ -237,7 +237,7 @@ impl Hub {
         let space = self.spaces.get_mut(&slot.errand.space).expect("a topic has its space");
         let topic = &mut slot.topic;
         let memory = |topic: &Topic| TOPIC_BYTES + topic.reader_count() * READER_BYTES + topic.memory();
-        if memory(topic).saturating_sub(slot.bytes) > room(space.bytes, self.counts.bytes) {
+        if memory(topic).saturating_sub(slot.bytes) > self.bounds.bytes_left(space.bytes, self.counts.bytes) {
             topic.end(overloaded());
         }
         let before = std::mem::replace(&mut slot.bytes, memory(topic));
@@ -294,7 +294,7 @@ impl Hub {
         let (parts, mut touched) = space.sort_out(&docs);
         space.holding.iter().filter(|_| push.settled).for_each(|&id| _ = touched.entry(id).or_default());
         // What ends meanwhile gives none back, so this also bounds the time for which the lock is held.
-        let mut room = room(space.bytes, self.counts.bytes);
+        let mut room = self.bounds.bytes_left(space.bytes, self.counts.bytes);
         for (id, own_parts) in touched {
             let Slot { topic, channel, .. } = self.slot(id);
             if *channel != Some(push.channel) || topic.has_ended() {
@@ -388,6 +388,20 @@ mod tests {
         let (plain, ids) = (outlasting(&[], &["d/"]), Vec::from_iter((0..6).map(|it| format!("d/a/{it}"))));
         assert!((1..20).contains(&plain), "{plain}");
         assert_eq!([&[][..], &ids].map(|ids| outlasting(ids, &["d", "d/", "d/a/"])), [plain; 2]);
+    }
+
+    #[test]
+    fn a_node_with_more_memory_takes_more_watches() {
+        let taken = |memory_bytes: usize, spaces: usize| {
+            let mut hub = Hub::within(Bounds::beside(memory_bytes));
+            let targets = Arc::from_iter((0..1_000).map(|it| Target::Prefix(format!("{it:0500}").into())));
+            let space = |number: u64| Name::new(&format!("s{}", number % spaces as u64)).unwrap();
+            (0..).take_while(|&it| hub.join(&space(it), (Some(it), targets.clone())).is_ok()).count()
+        };
+        for spaces in [1, 8] {
+            let [small, usual, large] = [256 << 20, 1 << 30, 4 << 30].map(|it| taken(it, spaces));
+            assert!(small == usual && large.abs_diff(4 * usual) < 4, "{small}, {usual}, {large}");
+        }
     }
 
     #[test]

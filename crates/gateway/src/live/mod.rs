@@ -15,6 +15,7 @@
 //!
 //! Pushes and results wait in the `inbox` for the first of the `writers`, which also makes all those calls.
 
+mod bounds;
 mod goals;
 mod hub;
 mod inbox;
@@ -87,10 +88,15 @@ pub async fn keep_up(gateway: Arc<Gateway>) {
     join3(take_in, upkeep::keep_up(&gateway), subscriber::keep_subscribed(&gateway)).await;
 }
 
-#[derive(Default)]
 pub struct Watches(Mutex<hub::Hub>, Mutex<query_hub::QueryHub>, Mutex<inbox::Inbox>);
 
 impl Watches {
+    /// For a node with this `--memory`.
+    pub fn beside(memory_bytes: usize) -> Self {
+        let bounds = bounds::Bounds::beside(memory_bytes);
+        Self(hub::Hub::within(bounds).into(), query_hub::QueryHub::within(bounds).into(), Mutex::default())
+    }
+
     pub fn tell(&self, news: News) {
         let waker = self.2.lock().add(news);
         waker.into_iter().for_each(std::task::Waker::wake);

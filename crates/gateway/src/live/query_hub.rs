@@ -16,6 +16,7 @@ use tidewell_model::subscription::{
 use tidewell_model::{ApiError, BootId, DocId, HashMap, Name, NodeId, Seq, Tenant, mark};
 use tokio::sync::Notify;
 
+use super::bounds::Bounds;
 use super::goals::Goals;
 use super::hub::{Counts, overloaded};
 use super::query_memory::{HeldResult, Need, QueryMemory, Usage};
@@ -113,6 +114,10 @@ impl Subscription {
 }
 
 impl QueryHub {
+    pub fn within(bounds: Bounds) -> Self {
+        Self { memory: QueryMemory::within(bounds), ..Self::default() }
+    }
+
     pub fn next_number(&mut self) -> u64 {
         self.last_number += 1;
         self.last_number

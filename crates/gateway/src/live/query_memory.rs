@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use tidewell_model::subscription::WatchId;
 use tidewell_model::{HashMap, Name};
 
-use super::hub::{MAX_BYTES, SPACE_BYTES};
+use super::bounds::Bounds;
 
 /// What one watch takes.
 #[derive(Clone, Copy, Default)]
@@ -44,9 +44,14 @@ struct Share {
 pub struct QueryMemory {
     pub bytes: usize,
     shares: HashMap<Name, Share>,
+    bounds: Bounds,
 }
 
 impl QueryMemory {
+    pub fn within(bounds: Bounds) -> Self {
+        Self { bounds, ..Self::default() }
+    }
+
     pub fn replace(&mut self, space: &Name, watch: WatchId, before: Usage, after: Usage) {
         let share = self.shares.entry(space.clone()).or_default();
         let (mut freed, mut taken) = (before.bytes, after.bytes);
@@ -71,11 +76,11 @@ impl QueryMemory {
     }
 
     fn full_share(&self, space: &Name, need: Need) -> Option<&Share> {
-        self.shares.get(space).filter(|share| share.bytes >= SPACE_BYTES / 4 * need as usize)
+        self.shares.get(space).filter(|share| share.bytes >= self.bounds.of_space / 4 * need as usize)
     }
 
     pub fn has_room(&self, space: &Name, need: Need) -> bool {
-        self.bytes < MAX_BYTES / 4 * need as usize && self.full_share(space, need).is_none()
+        self.bytes < self.bounds.of_all / 4 * need as usize && self.full_share(space, need).is_none()
     }
 
     /// The watch that has held a result the longest: in the space if that is full, and otherwise in the largest.

@@ -111,7 +111,13 @@ impl Rig {
     fn new() -> Self {
         let (node, token_key) = (Arc::new(Stalled::default()), token_key());
         let token = token_key.sign(&Claims::admin(1));
-        let config = Config { boot: 7, token_key, allow_faults: false, allowed_origins: Vec::new() };
+        let config = Config {
+            boot: 7,
+            token_key,
+            allow_faults: false,
+            allowed_origins: Vec::new(),
+            memory_bytes: 1 << 30,
+        };
         let gateway = Gateway::new(config, node.clone(), Default::default());
         let (range, replicas) = (HashRange::ALL, vec![NodeId(1)]);
         gateway.learn(&Route { shard: 1, range, generation: 1, replicas, term: 1, leader: Some(NodeId(1)) });

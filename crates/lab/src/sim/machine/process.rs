@@ -60,6 +60,7 @@ impl Process {
             token_key: token_key(),
             allow_faults: true,
             allowed_origins: Vec::new(),
+            memory_bytes: 1 << 30,
         };
         let gateway = Gateway::new(config, port.clone(), Registry::default());
         let saved = Atlas::from_bytes(&disk.map.lock()).unwrap_or_default();
