@@ -60,6 +60,7 @@ fn nodes_can_have_cores_of_their_own() {
     let words =
         format!("counter --scale 0.001 --rate 50 --stores 1 --executors 0 --server-cores {}", allowed[0]);
     let report = bench(&words, &["--own-cores"]);
+    assert!(report.to_string().contains("  moves  "), "{report}");
     assert!(report.is_checked && report.stages[0].nodes.iter().all(|node| (0.0..1.5).contains(&node.stolen)));
 }
 

@@ -12,6 +12,7 @@ mod driver;
 mod exchange;
 mod idle_spaces;
 mod latency;
+mod moves;
 mod progress;
 mod report;
 mod setup;

@@ -7,6 +7,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::Stage;
+use super::moves::Moves;
 use super::workload::{Shape, Size};
 use crate::client::Carrier;
 
@@ -34,6 +35,8 @@ pub struct Report {
     pub watch_connections: u32,
     /// The share of events that named a document for the first time.
     pub uncached_share: Option<f64>,
+    /// Since the loading began.
+    pub moves: Option<Moves>,
     #[serde(skip)]
     pub stages: Vec<Stage>,
 }
@@ -150,8 +153,12 @@ impl fmt::Display for Report {
         if self.watchers > 0 {
             row(f, "watchers", format_args!("{} on {} WebSockets", self.watchers, self.watch_connections))?;
         }
+        if let Some((moves, first)) = self.moves.as_ref().zip(self.stages.first()) {
+            row(f, "moves before", moves.summary(..first.unix_ms().start))?;
+        }
         for stage in &self.stages {
             writeln!(f, "\n{}, for {:.1} s", stage.name, stage.seconds)?;
+            self.moves.iter().try_for_each(|moves| row(f, "moves", moves.summary(stage.unix_ms())))?;
             if stage.rate > 0.0 {
                 self.write_load(f, stage)?;
             }

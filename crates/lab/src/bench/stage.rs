@@ -107,6 +107,12 @@ impl Stage {
         [&mut self.commit, &mut self.write, &mut self.effect, &mut self.repeated, &mut self.lag]
     }
 
+    /// From the window's start until the last answer.
+    pub fn unix_ms(&self) -> std::ops::Range<u64> {
+        let end_of = |second: Option<&Second>| second.map_or(0, |it| it.unix_ms);
+        end_of(self.timeline.first()).saturating_sub(1_000)..end_of(self.timeline.last())
+    }
+
     pub fn throughput(&self) -> f64 {
         self.completed as f64 / self.seconds
     }

@@ -12,6 +12,7 @@ use super::rig::Rig;
 use super::{Args, Unchecked};
 use crate::bench::cores::Cores;
 use crate::bench::costs::wait_for_quiet;
+use crate::bench::moves::Moves;
 use crate::bench::trouble::beside_runaways;
 use crate::bench::workload::{Cold, Counter, Hot, Projects, Shape, Tidewell};
 use crate::bench::{Plan, Report, Run, Stage, Workload, shapes};
@@ -64,7 +65,7 @@ impl Args {
                 wait_for_quiet(&nodes).await;
                 self.stages(&run, plans, cluster, &mut stages).await?;
             }
-            run.check().await
+            run.clone().check().await
         }
         .await;
 
@@ -81,6 +82,7 @@ impl Args {
             watchers: self.watchers,
             watch_connections: self.watchers.div_ceil(self.watchers.div_ceil(self.watch_connections).max(1)),
             uncached_share: service.map(|service| service.uncached_share()),
+            moves: Moves::since(&run.client, run.start_unix_ms).await,
             stages,
         };
         match checked {
