@@ -165,7 +165,11 @@ impl Transport {
 
     /// The peers that this node has found no direct link to, and reaches through a third.
     pub fn cut_links(&self) -> Vec<PeerId> {
-        self.0.peers.read().values().filter(|peer| peer.detours.is_link_cut()).map(|peer| peer.id).collect()
+        let peers = self.0.peers.read();
+        let mut cut =
+            Vec::from_iter(peers.values().filter(|peer| peer.detours.is_link_cut()).map(|peer| peer.id));
+        cut.sort_unstable();
+        cut
     }
 
     pub fn local_address(&self) -> SocketAddr {

@@ -87,6 +87,15 @@ pub(crate) struct Parts {
     pub sockets: tokio::runtime::Handle,
 }
 
+impl Parts {
+    /// What the node reports to the control group.
+    pub fn activity(&self) -> Activity {
+        let mut activity = self.duty.activity();
+        activity.remarks.cut_links = self.transport.cut_links().into_iter().map(NodeId).collect();
+        activity
+    }
+}
+
 pub(crate) struct Switchboard {
     me: NodeId,
     parts: OnceLock<Parts>,

@@ -28,4 +28,7 @@ pub struct Node {
     pub shards: u64,
     pub leads: u64,
     pub spaces: u64,
+    /// Absent from a node of the release before.
+    #[serde(default, rename = "cutLinks")]
+    pub cut_links: Vec<String>,
 }

@@ -1,5 +1,6 @@
 //! `tidewell status`.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
@@ -77,6 +78,7 @@ fn print_cluster(client: &Client, cluster: Cluster) -> Result<()> {
         .map(String::from);
     let awaited =
         Vec::from_iter(cluster.nodes.iter().filter(|node| node.awaited).map(|node| node.name.clone()));
+    let cut_links = describe_cut_links(&cluster.nodes);
     let row =
         |Node {
              name, role, machine, liveness, draining, shards, leads, spaces, release, versions, ..
@@ -107,6 +109,7 @@ fn print_cluster(client: &Client, cluster: Cluster) -> Result<()> {
     cluster.id.map_or(Ok(()), |id| output::line(format!("Cluster id {id}")))?;
     output::line(version)?;
     output::line(cluster.secret.message)?;
+    cut_links.into_iter().try_for_each(output::line)?;
     if awaited.is_empty() {
         return Ok(());
     }
@@ -121,6 +124,20 @@ fn print_cluster(client: &Client, cluster: Cluster) -> Result<()> {
         // A refusal names the command that would help.
         Err(error) => format!("Some shards wait for {names}, and {error:#}"),
     })
+}
+
+/// Either end may be the one that tells.
+fn describe_cut_links(nodes: &[Node]) -> BTreeSet<String> {
+    let pairs = nodes.iter().flat_map(|node| node.cut_links.iter().map(|peer| (&node.name, peer)));
+    pairs
+        .map(|(a, b)| {
+            format!(
+                "The link between {} and {} is cut, so their messages go through a third node",
+                a.min(b),
+                a.max(b)
+            )
+        })
+        .collect()
 }
 
 fn describe_version(version: Version, nodes: &[Node]) -> String {

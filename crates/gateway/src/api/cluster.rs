@@ -71,7 +71,7 @@ pub async fn status(gateway: &Gateway, claims: &Claims) -> Answer {
                     leads,
                     spaces,
                     secrets,
-                    cut_links: _,
+                    cut_links,
                 }: &NodeStatus| {
         json!({
             "name": info.name,
@@ -90,6 +90,7 @@ pub async fn status(gateway: &Gateway, claims: &Claims) -> Answer {
             "leads": leads,
             "spaces": spaces,
             "secrets": secrets,
+            "cutLinks": Vec::from_iter(cut_links.iter().filter_map(|&peer| gateway.backend.name_of(peer))),
         })
     };
     Ok(ok(&json!({

@@ -110,9 +110,8 @@ impl MembershipTask {
                 None => self.questions.retain(|_, asker| asker.is_waiting()),
             }
             let shares = crowding.at(Duration::from_millis(now));
-            self.member.tick(now, || {
-                switchboard.parts().duty.activity().with_cores(cores, shares.pressing, shares.own)
-            });
+            self.member
+                .tick(now, || switchboard.parts().activity().with_cores(cores, shares.pressing, shares.own));
             self.shared.is_cut_off.store(self.member.is_cut_off(now), Ordering::Relaxed);
             if !self.shared.has_map() || self.shared.is_cut_off() {
                 self.seeds.follow_names(now, &switchboard);
