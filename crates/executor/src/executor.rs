@@ -335,8 +335,13 @@ impl<R: Runner> Executor<R> {
         self.slots.values().for_each(|slot| slot.space.check_invariants());
     }
 
+    /// How long the oldest of the quick spaces has waited for the thread.
+    pub fn longest_wait(&self) -> Millis {
+        self.rota.longest_wait(self.cx.now)
+    }
+
     pub fn stats(&self) -> Stats {
-        let queue_wait = self.cx.stats.queue_wait.max(self.rota.longest_wait(self.cx.now));
+        let queue_wait = self.cx.stats.queue_wait.max(self.longest_wait());
         let (spaces, cache_bytes) = (self.slots.len() as u64, self.cx.bytes_used() as u64);
         Stats { spaces, cache_bytes, queue_wait, ..self.cx.stats }
     }

@@ -150,6 +150,12 @@ fn a_surge_under_faults_is_refused_in_part_and_each_repeated_post_counts_once() 
 }
 
 #[test]
+fn late_lanes_keep_finishing_the_events_that_they_accept() {
+    let summary = run_all(0..3, tidewell_lab::sim::run_late_lanes);
+    assert!(!summary.unreached().any(|mark| mark.contains("accepts events for many spaces")), "{summary}");
+}
+
+#[test]
 fn letters_replies_and_errors_of_any_size_weigh_what_they_take_and_arrive_once() {
     run_all(0..12, tidewell_lab::sim::run_bulky);
 }

@@ -145,7 +145,7 @@ impl Store {
         let runs_before = self.runs(lane);
         self.lanes[lane].take_in(self.now, input.into_iter());
         let mut steps = 0..self.steps_per_round;
-        self.lanes[lane].work(self.now, |_| steps.next().is_some());
+        self.lanes[lane].work(self.now, || false, |_| steps.next().is_some());
         let new_runs = self.runs(lane) - runs_before;
         self.overtime.iter_mut().for_each(|(runs, _)| *runs += new_runs);
         let work = self.lanes[lane].end_round(Duration::from_millis(self.now.mono), false);

@@ -70,7 +70,7 @@ pub use self::starved::{run_pause_of_a_starved_store, run_removal_beside_starved
 pub use self::stays_away::{run_missed_roll_call, run_store_stays_away};
 pub use self::straddled::{run_restore_of_strangers, run_restore_without_a_roll_call, run_straddled_restore};
 pub use self::summary::Summary;
-pub use self::surge::run_surge;
+pub use self::surge::{run_late_lanes, run_surge};
 pub use self::tenants::run_tenants;
 pub use self::timers::run_timers;
 pub use self::timing::{
@@ -129,6 +129,9 @@ pub struct Args {
     /// Floods the lanes with posts, until they refuse most
     #[arg(long, group = "scenario")]
     surge: bool,
+    /// Sends volleys of posts to lanes that are always late, which must keep finishing events
+    #[arg(long, group = "scenario")]
+    late_lanes: bool,
     /// Checks only that usage is never too high, with programs that each run once
     #[arg(long, group = "scenario")]
     usage: bool,
@@ -200,6 +203,7 @@ fn simulate(args: &Args) -> Result<Summary> {
         _ if args.crowded => run_crowded,
         _ if args.calm => run_calm,
         _ if args.surge => run_surge,
+        _ if args.late_lanes => run_late_lanes,
         _ if args.usage => run_usage,
         _ if args.schedules => run_schedules,
         _ if args.hooks => run_hooks,

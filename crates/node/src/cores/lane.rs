@@ -10,12 +10,13 @@ use std::time::Duration;
 
 use tidewell_executor::{DoneErrand, Errand, Executor};
 use tidewell_model::cluster::MapChange;
+use tidewell_model::feed::Feed;
 use tidewell_model::request::Response;
 use tidewell_model::run::Runner;
 use tidewell_model::storage::View;
 use tidewell_model::time::TICK;
 use tidewell_model::wire::{Label, LaneId};
-use tidewell_model::{Message, Millis, NodeId, Now};
+use tidewell_model::{Message, Millis, Name, NodeId, Now};
 
 use super::arrivals::Arrivals;
 use super::delegation::{News, Report};
@@ -76,8 +77,10 @@ pub struct Lane<R: Runner, S> {
     pub executor: Option<Executor<R>>,
     arrivals: Arrivals,
     outgoing: Vec<(NodeId, Message)>,
-    /// Empty between exchanges, but it keeps its memory.
+    /// These are empty between uses, but keep their memory.
     passing: Vec<(NodeId, Message)>,
+    visited: Vec<Name>,
+    feeds: Vec<Feed>,
     /// They wait for spare time.
     errands: Vec<Errand>,
     tick_at: Millis,
@@ -110,6 +113,8 @@ impl<R: Runner, S: View + Send + Sync + 'static> Lane<R, S> {
             arrivals: Arrivals::default(),
             outgoing: Vec::new(),
             passing: Vec::new(),
+            visited: Vec::new(),
+            feeds: Vec::new(),
             errands: Vec::new(),
             tick_at: 0,
             has_work: false,
@@ -168,6 +173,8 @@ impl<R: Runner, S: View + Send + Sync + 'static> Lane<R, S> {
             self.tick_at = now.mono + TICK.as_millis() as Millis;
             self.tell_leaders(Leaders::tick);
             self.executor.iter_mut().for_each(|executor| executor.tick(now));
+            let age = self.executor.as_ref().map_or(0, Executor::longest_wait);
+            self.tell_leaders(|leaders| leaders.admission().on_oldest_event(age));
         }
     }
 
@@ -185,10 +192,21 @@ impl<R: Runner, S: View + Send + Sync + 'static> Lane<R, S> {
         self.leaders()?.seals_at()
     }
 
-    /// Runs what the round has brought, takes one step, and more for as long as `may_go_on`, which is told when the
-    /// lane's next proposal is due.
-    pub fn work(&mut self, now: Now, mut may_go_on: impl FnMut(Option<Duration>) -> bool) {
-        self.visit_spaces(now);
+    /// Runs what the round has brought, takes one step, and more for as long as `may_go_on`, which is told when the lane's
+    /// next proposal is due. Once the round `is_long`, the rest of its posts wait in admission's queue.
+    pub fn work(
+        &mut self,
+        now: Now,
+        is_long: impl FnMut() -> bool,
+        mut may_go_on: impl FnMut(Option<Duration>) -> bool,
+    ) {
+        self.visit_arrivals(now, is_long);
+        if self.executor.is_none() {
+            while self.visit_waiting(now) {}
+            self.exchange(now);
+            return;
+        }
+        self.visit_waiting(now);
         self.exchange(now);
         loop {
             let seals_at = self.seals_at();
@@ -199,7 +217,13 @@ impl<R: Runner, S: View + Send + Sync + 'static> Lane<R, S> {
             }
             let was_cut_short = self.has_work;
             self.has_work |= self.exchange(now);
-            if was_cut_short || !self.has_work || !may_go_on(self.seals_at()) {
+            let calls_wait = self.leaders().is_some_and(|mut it| !it.admission().is_empty());
+            if was_cut_short || !(self.has_work || calls_wait) || !may_go_on(self.seals_at()) {
+                return;
+            }
+            if self.visit_waiting(now) {
+                self.exchange(now);
+            } else if !self.has_work {
                 return;
             }
         }
@@ -207,16 +231,33 @@ impl<R: Runner, S: View + Send + Sync + 'static> Lane<R, S> {
 
     /// Takes one space after another from its calls to its verdict, while it is in the processor's caches. A late lane does
     /// so too: only to accept an event would make it dearer, and the lane later still.
-    fn visit_spaces(&mut self, now: Now) {
-        let (Some(near), Some(executor)) = (&self.near, &mut self.executor) else { return };
-        let (mut complete, mut feeds) = (Vec::new(), Vec::new());
+    fn visit_arrivals(&mut self, now: Now, mut is_long: impl FnMut() -> bool) {
+        let Some(near) = self.near.clone() else { return };
         while self
             .arrivals
-            .take_visit(&mut complete, |from, call| near.leaders.borrow_mut().receive(from, call))
+            .take_visit(&mut self.visited, |from, call| near.leaders.borrow_mut().receive(from, call))
         {
-            complete.drain(..).for_each(|space| near.take_feeds(self.me, &space, &mut feeds));
-            feeds.drain(..).for_each(|feed| executor.visit(now, self.me, feed));
+            self.run_visited(now);
+            if is_long() {
+                near.leaders.borrow_mut().admission().close_round();
+            }
         }
+    }
+
+    /// The same for a few calls that have waited. False if none has room.
+    fn visit_waiting(&mut self, now: Now) -> bool {
+        self.near.as_ref().inspect(|near| near.leaders.borrow_mut().take_waiting(&mut self.visited));
+        let has_any = !self.visited.is_empty();
+        self.run_visited(now);
+        has_any
+    }
+
+    fn run_visited(&mut self, now: Now) {
+        let (Some(near), Some(executor)) = (&self.near, &mut self.executor) else {
+            return self.visited.clear();
+        };
+        self.visited.drain(..).for_each(|space| near.take_feeds(self.me, &space, &mut self.feeds));
+        self.feeds.drain(..).for_each(|feed| executor.visit(now, self.me, feed));
     }
 
     /// Passes messages from the executor to the leaders, and back. True if the executor got any.
@@ -284,6 +325,20 @@ impl<R: Runner, S: View + Send + Sync + 'static> Lane<R, S> {
     /// After each round: how long it has taken, and how much of that was CPU time.
     pub fn time_round(&mut self, took: Duration, on_a_core: Duration) {
         self.tell_leaders(|leaders| leaders.admission().time_round(took, on_a_core));
+    }
+
+    /// Between rounds. Gives whether this lane's usual work lacks a core, and is told whether another's does.
+    pub fn share_cores(&mut self, another_lacks_one: bool) -> bool {
+        self.leaders().is_some_and(|mut leaders| {
+            leaders.admission().is_asked_to_give_way = another_lacks_one;
+            leaders.admission().lacks_a_core()
+        })
+    }
+
+    /// How long events and clients' calls wait for this thread. Waits for loads and for the log do not count.
+    pub fn queue_wait(&self) -> Millis {
+        let of_events = self.executor.as_ref().map_or(0, |it| it.stats().queue_wait);
+        of_events.max(self.leaders().map_or(0, |mut it| it.admission().longest_wait()))
     }
 
     /// Between rounds, for a test's engine. The next round then starts what is due, however soon it comes.

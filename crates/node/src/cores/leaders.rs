@@ -41,6 +41,8 @@ const PAUSE_FOR_A_MOVE: Millis = 1_000;
 const WARMED_SPACES: usize = 2_048;
 /// During a surge. The other copies expect the shard for twice as long.
 const TELLS_USUAL_EVERY: Millis = 5_000;
+/// Those of one space then share a wave.
+const WAITING_CALLS_AT_ONCE: usize = 32;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -447,12 +449,26 @@ impl<S: View> Leaders<S> {
         }
     }
 
-    /// Takes in what has waited, as far as this round has room, and gathers what need not wait for a commit.
+    /// Takes in a few of the clients' calls that have waited and now have room, and adds their spaces.
+    pub(super) fn take_waiting(&mut self, spaces: &mut Vec<Name>) {
+        let pending_bytes = self.around.pending_bytes;
+        for _ in 0..WAITING_CALLS_AT_ONCE {
+            if self.around.admission.is_empty() {
+                return;
+            }
+            let next = self.around.admission.next(|hash| is_congested(&self.led, hash, pending_bytes));
+            let Some(call) = next else { return };
+            spaces.extend((!spaces.contains(&call.space)).then(|| call.space.clone()));
+            self.take_in(call);
+        }
+    }
+
+    /// Takes in what may wait no longer, and gathers what need not wait for a commit.
     pub(super) fn flush(&mut self) {
         if !self.around.admission.is_empty() {
             let pending_bytes = self.around.pending_bytes;
             while let Some(call) =
-                self.around.admission.next(|hash| is_congested(&self.led, hash, pending_bytes))
+                self.around.admission.next_due(|hash| is_congested(&self.led, hash, pending_bytes))
             {
                 self.take_in(call);
             }

@@ -25,7 +25,7 @@ pub struct Vitals {
     pub cpu_permille: u16,
     /// The longest that a round has lately taken, from when it was due until its end.
     pub delay: Millis,
-    /// How long events have then waited for their runs.
+    /// See [`super::lane::Lane::queue_wait`].
     pub queue_wait: Millis,
 }
 

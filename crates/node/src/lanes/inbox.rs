@@ -1,7 +1,7 @@
 //! What the rest of a node tells its lanes, and learns from them.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use tidewell_executor::Stats;
@@ -29,6 +29,8 @@ pub(super) struct Thread {
     pub readings: Mutex<(Vitals, Stats)>,
     /// It is stopping, and the stores have all its usage.
     pub has_reported: AtomicBool,
+    /// All lanes read it in each round, so it keeps away from what changes often.
+    pub lacks_a_core_until: Box<AtomicU64>,
 }
 
 pub(crate) struct Lanes {
@@ -45,6 +47,7 @@ impl Lanes {
             inbox: Mailbox::sharing(room.clone()),
             readings: Mutex::default(),
             has_reported: false.into(),
+            lacks_a_core_until: Box::default(),
         };
         let threads = std::iter::repeat_with(thread).take(count).collect();
         Arc::new(Self { boot, clock, threads, watchdog: Mutex::default(), stopping: false.into() })

@@ -17,7 +17,7 @@ use tidewell_replica::disk::DiskSnapshot;
 use tidewell_sandbox::Sandbox;
 
 use self::errands::Errands;
-use self::inbox::{Input, Lanes};
+use self::inbox::{Input, Lanes, Thread};
 use crate::allocator;
 use crate::cores::lane::{Lane, LaneInput};
 use crate::cores::leaders::{self, Leaders};
@@ -31,6 +31,10 @@ use crate::usage::thread_cpu_time;
 /// How long a thread runs handlers before it sends what they produced and looks at its inbox.
 const WORK_SLICE: Duration = Duration::from_micros(1_000);
 const SLICE_PER_INPUT: Duration = Duration::from_micros(100);
+/// After this, the rest of a round's posts wait, so that what has finished is not held back.
+const LONG_ROUND: Duration = Duration::from_millis(25);
+/// How long other lanes give way to one that has lacked a core.
+const GIVE_WAY_FOR: Millis = 200;
 
 /// What the lanes do, with the budgets of all of them together.
 pub(crate) struct Jobs {
@@ -108,7 +112,7 @@ fn drive(
         let end = |seals_at: Option<Duration>| {
             seals_at.filter(|&at| at > woke).unwrap_or(Duration::MAX).min(began + slice)
         };
-        lane.work(now, |seals_at| clock.elapsed() < end(seals_at));
+        lane.work(now, || clock.elapsed() > woke + LONG_ROUND, |seals_at| clock.elapsed() < end(seals_at));
         let mut work = lane.end_round(clock.elapsed(), thread.inbox.would_wake());
         if let Some(store) = &switchboard.parts().duty.store {
             store.report(work.reports);
@@ -128,6 +132,12 @@ fn drive(
         delay = delay.max(overdue + ended - woke);
         let cpu_before = std::mem::replace(&mut cpu_time, thread_cpu_time());
         lane.time_round(ended - woke, cpu_time.saturating_sub(cpu_before));
+        let lacks_a_core = |it: &Thread| {
+            !std::ptr::eq(it, thread) && now.mono < it.lacks_a_core_until.load(Ordering::Relaxed)
+        };
+        if lane.share_cores(lanes.threads.iter().any(lacks_a_core)) {
+            thread.lacks_a_core_until.store(now.mono + GIVE_WAY_FOR, Ordering::Relaxed);
+        }
         longest_sleep = vitals::INTERVAL;
         if ended - measured_since >= vitals::INTERVAL {
             allocator::renew_spares();
@@ -136,7 +146,7 @@ fn drive(
             let cpu_before = std::mem::replace(&mut measured_cpu_time, cpu_time);
             let shares = [busy, cpu_time - cpu_before].map(|it| it.div_duration_f32(ended - measured_since));
             let vitals =
-                readings.0.next(clock.now().mono, shares, delay.as_millis() as Millis, stats.queue_wait);
+                readings.0.next(clock.now().mono, shares, delay.as_millis() as Millis, lane.queue_wait());
             (*readings, longest_sleep) = ((vitals, stats), vitals.good_for());
             (measured_since, busy, delay) = (ended, Duration::ZERO, Duration::ZERO);
         }

@@ -247,7 +247,7 @@ fn a_layer_that_fills_up_within_an_open_edit_holds_each_event_that_it_confirms()
     let mut reports = [1, 1, 1, 1, 90].into_iter().flat_map(|count| {
         let mut steps = 0..100;
         lane.take_in(store.now, calls.by_ref().take(count));
-        lane.work(store.now, |_| steps.next().is_some());
+        lane.work(store.now, || false, |_| steps.next().is_some());
         lane.end_round(Duration::ZERO, false).reports
     });
     let Some(Report::Proposal(layer)) = reports.find(|it| matches!(it, Report::Proposal(_))) else {

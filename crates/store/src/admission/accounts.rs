@@ -8,6 +8,7 @@ use tidewell_model::request::Request;
 use tidewell_model::trail::Needed;
 use tidewell_model::{HashMap, Millis, Name, mark};
 
+use super::queue::{Claim, Class};
 use super::window::Held;
 use super::{Finished, Micros};
 
@@ -15,23 +16,27 @@ use super::{Finished, Micros};
 const EVENT_COST: Micros = 40;
 const WEIGHT_COST: Micros = 10;
 pub const VISIT_COST: Micros = 80;
+/// What it takes to open a space, mostly outside its runs.
+const OPENING_COST: Micros = 2_000;
 /// What one wave, which may have had to compile, can count for beyond the earlier ones.
 const MOST_SURPRISE: Micros = 500;
 /// The usual rate is a mean over about this much calm time.
 const MEMORY: f32 = 5_000.0;
-/// A bucket holds this much time, and this much weight more for chance. Thousands of spaces could spend
-/// that at once, so a lane that is behind withholds up to this part of it.
-const DEPTH: f32 = 250.0;
-const LEAST_DEPTH: f32 = 8.0;
-const WITHHELD: f32 = 0.75;
-/// Calls that fail to come, as during a pause, may still come this much later. Only most do, or chance would fill the bucket.
+/// How far above its usual rate a space still counts as usual.
+const MARGIN: f32 = 1.5;
+/// A bucket holds this much time, as for a pause, and this much weight more for chance.
+const DEPTH: f32 = 1_000.0;
+const LEAST_DEPTH: f32 = 64.0;
+/// With a full bucket, its usual calls count as this much older.
+const LEAD: f32 = 250.0;
+/// A small space's rate is only roughly known, so a call in calm times adds up to this much, the more the rarer they are.
+const CALM_CREDIT: f32 = 8.0;
+/// After such a pause, in which this much was to be expected, nothing is usual any more.
 const LONGEST_PAUSE: f32 = 3_000.0;
-const KEPT_IN_A_PAUSE: f32 = 0.6;
-/// After a longer one, in which this much was to be expected, nothing is usual any more.
 const STOPPED: f32 = 20.0;
-const OVERDRAFT: f32 = 5.0;
-const NEARLY_USUAL: f32 = 6.0;
+/// An excess call's advantage grows by one for each such time since its space's last, up to this.
 const SELDOM: f32 = 1_000.0;
+const MOST_ADVANTAGE: f32 = 6.0;
 const MINUTE: f32 = 60_000.0;
 const FORGET_AFTER: Millis = 60_000;
 
@@ -42,14 +47,9 @@ pub struct Account {
     /// For each minute, by the word of its last leader. It counts from the next call.
     pub inherited: u32,
     credit: f32,
-    /// A second bucket, for its excess. A small space's rate is only roughly known.
-    overdraft: f32,
-    pub is_nearly_usual: bool,
     /// When it last made a call, by both clocks.
     called_at: (Millis, Millis),
     seen_at: Millis,
-    /// By the calm clock.
-    known_for: f32,
     /// With its effects and triggers.
     pub event_cost: Micros,
     /// Its clients' pending events.
@@ -57,7 +57,7 @@ pub struct Account {
     is_measured: bool,
     /// Of an event that no client waits for.
     pub timer_cost: Micros,
-    exceeded_at: Millis,
+    exceeded_at: Option<Millis>,
     pub held: Held,
     /// Its place by the queue's clock.
     pub used: Micros,
@@ -65,14 +65,25 @@ pub struct Account {
 
 impl Account {
     /// The advantage of an excess call. A space that seldom makes one has probably done so by chance.
-    pub fn exceed(&mut self, now: Millis, is_surging: bool) -> f32 {
-        let is_newcomer = is_surging && self.exceeded_at == 0;
-        let since = now.saturating_sub(std::mem::replace(&mut self.exceeded_at, now));
-        if self.is_nearly_usual || is_newcomer {
-            NEARLY_USUAL
-        } else {
-            1.0 + (since as f32 / SELDOM).min(1.5)
-        }
+    pub fn exceed(&mut self, now: Millis) -> f32 {
+        let since = |last| now.saturating_sub(last) as f32;
+        self.exceeded_at.replace(now).map_or(f32::MAX, |last| 1.0 + since(last) / SELDOM).min(MOST_ADVANTAGE)
+    }
+
+    pub fn is_exceeding(&self, now: Millis) -> bool {
+        self.exceeded_at.is_some_and(|at| now < at + SELDOM as Millis)
+    }
+
+    /// What its clients' pending events still need.
+    pub fn work(&self) -> Micros {
+        self.unfinished * self.event_cost
+            + if self.unfinished > 0 && !self.is_measured { OPENING_COST } else { 0 }
+    }
+
+    /// What the request would add to its cost by opening the space.
+    pub fn opening_cost(&self, request: &Request) -> Micros {
+        let opens = self.unfinished == 0 && !self.is_measured && !matches!(request, Request::Commit(_));
+        if opens { OPENING_COST } else { 0 }
     }
 
     pub fn cost_of(&self, request: &Request, weight: usize) -> Micros {
@@ -85,7 +96,7 @@ impl Account {
 pub struct Accounts {
     by_space: HashMap<Name, Account>,
     now: Millis,
-    /// It stands still while excess work waits.
+    /// It stands still while calls pile up.
     calm_clock: Millis,
     is_calm: bool,
     /// Of all spaces' runs. A new space starts with it.
@@ -128,14 +139,8 @@ impl Accounts {
         self.by_space.get(space).map_or(0, |it| it.inherited.max((MINUTE * usual(it)) as u32))
     }
 
-    /// Also says whether the call is within `trust` times what is usual. `strain` is `None` if any call would get in.
-    pub fn on_call(
-        &mut self,
-        space: &Name,
-        weight: usize,
-        trust: f32,
-        strain: Option<f32>,
-    ) -> (bool, &mut Account) {
+    /// A call that `is_free` would get in whatever its class, and costs no credit.
+    pub fn on_call(&mut self, space: &Name, weight: usize, is_free: bool) -> (Claim, &mut Account) {
         let clocks = (self.now, self.calm_clock);
         let account = self.of(space);
         let last = std::mem::replace(&mut account.called_at, clocks);
@@ -148,25 +153,18 @@ impl Accounts {
             mark!("a space has brought its usual rate to a new leader");
             account.usual = std::mem::take(&mut account.inherited) as f32 / MINUTE;
             // Calls have waited for the move.
-            account.credit = account.usual * 2.0 * DEPTH + LEAST_DEPTH;
-            account.known_for = MEMORY;
+            account.credit = f32::MAX;
         }
-        account.known_for += calm;
-        let (rate, credit) = (trust * account.usual, account.credit);
-        let depth = rate * DEPTH + trust * LEAST_DEPTH;
-        let after_a_pause = (credit + KEPT_IN_A_PAUSE * rate * passed).min(rate * LONGEST_PAUSE);
-        account.credit = (credit + rate * passed).min(depth.max(after_a_pause));
-        let is_usual = account.credit >= 1.0 + strain.unwrap_or(0.0) * WITHHELD * trust * LEAST_DEPTH;
-        if is_usual {
-            let least = if strain.is_some() { -depth } else { account.credit.min(depth) };
-            account.credit = (account.credit - weight as f32).max(least);
+        let rate = MARGIN * account.usual;
+        let depth = rate * DEPTH + LEAST_DEPTH;
+        account.credit = (account.credit + rate * passed).min(depth);
+        let class = if account.credit >= 1.0 { Class::Usual } else { Class::Excess };
+        if is_free {
+            account.credit += CALM_CREDIT * (passed / SELDOM).min(1.0);
+        } else if class == Class::Usual {
+            account.credit = (account.credit - weight as f32).max(-depth);
         }
-        let overdrawn = if is_usual || strain.is_none() { 0.0 } else { weight as f32 };
-        let most = (OVERDRAFT * (account.usual * DEPTH + LEAST_DEPTH)).min(account.usual * account.known_for);
-        account.overdraft =
-            ((account.overdraft - account.usual * passed).max(0.0) + overdrawn).min(2.0 * most);
-        account.is_nearly_usual = account.overdraft < most;
-        (is_usual, account)
+        (Claim { class, lead: (LEAD * account.credit / depth) as Millis, used: account.used }, account)
     }
 
     pub fn on_admitted(&mut self, space: &Name, weight: usize) {

@@ -11,7 +11,7 @@ use super::{Finished, Micros};
 const INTERVAL: Millis = 50;
 const LONG_IN_A_SURGE: Millis = 300;
 /// A queue with long waits that has grown by a quarter, to this much work and this many events, is not given time to stand.
-const MOST_WORK: Micros = 10_000_000;
+const MOST_WORK: Micros = 15_000_000;
 const FEWEST: u64 = 64;
 const TIME_OF_ROOM: f32 = 100.0;
 /// It also has room for this many of its waves, so that a slow network never starves it.
@@ -31,6 +31,9 @@ struct Backlog {
     emptied_at: Option<Millis>,
     was_refused: bool,
     least_pending: u64,
+    /// Since its waits became long: the events that have finished, and what they took. A cold space's first are no guide.
+    finished: u64,
+    spent: Micros,
 }
 
 impl Backlog {
@@ -46,14 +49,14 @@ pub struct Backlogs(HashMap<Name, Backlog>);
 
 impl Backlogs {
     /// `pending` events are left in the space. Those that are parked on a load, or have no executor, give no sign.
-    /// Those of clients will take about `work`.
+    /// So many of them are `of_clients`.
     pub fn on_wave(
         &mut self,
         now: Millis,
         space: &Name,
         wave: Finished,
         pending: u64,
-        work: Micros,
+        of_clients: u64,
         surges: bool,
     ) {
         let is_hopeless = surges && wave.effort.waited >= LONG_IN_A_SURGE;
@@ -66,6 +69,9 @@ impl Backlogs {
                 .or_insert(Backlog { least_pending: pending, ..Backlog::default() }),
         };
         backlog.least_pending = backlog.least_pending.min(pending);
+        backlog.finished += wave.events;
+        backlog.spent += Micros::from(wave.effort.micros);
+        let work = of_clients * backlog.spent / backlog.finished;
         let has_grown = pending >= FEWEST.max(backlog.least_pending * 5 / 4);
         if is_hopeless || has_grown && work >= MOST_WORK && wave.longest_wait.is_some() {
             backlog.gauge.trip(now);

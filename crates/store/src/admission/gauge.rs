@@ -3,9 +3,9 @@
 use tidewell_model::Millis;
 
 /// A delay of this length begins a spell, while a crowd waits. A few slow events cost nothing by waiting.
-const LONG_DELAY: Millis = 200;
+pub const LONG_DELAY: Millis = 200;
 const LONG_DELAY_OF_FEW: Millis = 2_000;
-const CROWD: u64 = 256;
+pub const CROWD: u64 = 256;
 /// How long the delay must stay long, without the backlog shrinking by a fifth or below this.
 const STANDING: Millis = 3_000;
 const LEAST_BACKLOG: u64 = 4;

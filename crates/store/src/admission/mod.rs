@@ -1,22 +1,20 @@
-//! What one lane takes in, and when. Work comes in three classes.
+//! What one lane takes in, and when.
 //!
-//! - **Usual** posts and writes, as many as their space has made in calm times (`accounts`), go on at once.
-//! - **Excess** ones wait in a `queue` that is fair by CPU time, until the `window` of unfinished work has room. So what the
-//!   lane cannot do yet waits where it delays nobody else, and can still be refused. That happens once the queue has proved
-//!   to be a `surge`, and no burst.
-//! - **Background** work, which no client waits for, gets the time that is `spare`.
+//! Clients' posts and writes go on while the `window` of unfinished work has room, and otherwise wait in one fair `queue`. So
+//! what the lane cannot do yet waits where it delays nobody else, and can still be refused. That happens once the queue has
+//! proved to be a `surge`, and no burst. **Usual** calls, as many as their space has made in calm times (`accounts`), go
+//! before the **excess**, and are refused last.
 //!
-//! Effects and triggers finish what was accepted, and are charged to the space that caused them. A space that cannot keep
-//! up with itself, on a lane that can, is limited by `backlogs`.
+//! Background work, which no client waits for, gets the time that is `spare`. Effects and triggers finish what was accepted,
+//! and are charged to the space that caused them. A space that cannot keep up with itself, on a lane that can, is limited by
+//! `backlogs`.
 
 mod accounts;
 mod backlogs;
-mod demand;
 mod gauge;
 mod queue;
 mod spare;
 mod surge;
-mod trust;
 mod weight;
 mod window;
 
@@ -31,12 +29,10 @@ use tidewell_model::{ApiError, Message, Millis, Name, NodeId, SpaceHash, mark};
 
 use self::accounts::Accounts;
 use self::backlogs::Backlogs;
-use self::demand::Demand;
 pub use self::queue::Arrival;
-use self::queue::{BURST_WAIT, Proof, Queue, Waiting};
+use self::queue::{Claim, Class, Proof, Queue, Waiting};
 use self::spare::Spare;
 use self::surge::Surge;
-use self::trust::Trust;
 use self::weight::weight_of;
 use self::window::Window;
 
@@ -50,6 +46,8 @@ const BULK_WEIGHT: usize = 128;
 /// However full the window is, excess work gets this part of what usual work takes, and a call this often unless it surges.
 const USUAL_PER_EXCESS: Micros = 32;
 const TRICKLE: Millis = 20;
+/// Usual work that has waited this long may need other lanes to give way.
+const HARMED_AFTER: Millis = 50;
 const MOST_PASSED_ON: usize = 4_096;
 const LONG_BACKLOG: Micros = 1_000_000;
 
@@ -76,8 +74,6 @@ pub struct Admission {
     /// Those of spaces' webhooks, and of forgeries.
     signed: Accounts,
     forged: Accounts,
-    trust: Trust,
-    demand: Demand,
     window: Window,
     surge: Surge,
     spare: Spare,
@@ -88,8 +84,12 @@ pub struct Admission {
     /// What the excess that waits may take without room, and when some last went on.
     owed: Micros,
     excess_went_at: Millis,
-    /// Excess work leaves the cores to other threads for now.
-    gives_way: bool,
+    /// Of usual calls, at the last sweep.
+    usual_wait: Millis,
+    /// A call has gone on in this round, or an event has finished.
+    has_moved: bool,
+    /// Another lane of the node [lacks a core](Self::lacks_a_core).
+    pub is_asked_to_give_way: bool,
     pub(crate) seniority: Seniority,
 }
 
@@ -97,26 +97,45 @@ impl Admission {
     /// Begins a round.
     pub fn update(&mut self, now: Millis) {
         let passed = now.saturating_sub(std::mem::replace(&mut self.now, now));
-        self.spare.update(passed, self.window.is_quick() && self.surge.is_calm(now));
-        let guards_usual_work = self.trust.has_usual_work() && self.demand.has_risen(self.new_work.mean_cost);
-        self.gives_way = self.spare.crowds_others() && self.surge.may_hold_back(now) && guards_usual_work;
-        let wants_room = self.new_work.excess > 0 && !self.gives_way && !self.spare.is_saturated();
-        self.window.update(now, wants_room, self.new_work.is_surging);
-        self.accounts.update(now, passed, self.surge.is_calm(now));
-        self.signed.update(now, passed, self.surge.is_calm(now));
-        self.forged.update(now, passed, self.surge.is_calm(now));
+        let is_calm = self.surge.is_calm(now);
+        self.spare.update(passed, self.window.is_quick() && is_calm);
+        let wants_room = self.new_work.has_turns() && !self.gives_way() && !self.spare.is_saturated();
+        self.window.update(now, wants_room, self.surge.is_on(now));
+        for accounts in [&mut self.accounts, &mut self.signed, &mut self.forged] {
+            accounts.update(now, passed, is_calm);
+        }
         if now < self.sweep_at {
             return;
         }
         self.sweep_at = now + SWEEP_EVERY;
-        self.surge.look(now, &self.new_work, self.accounts.unfinished, guards_usual_work);
-        self.demand.review(now, self.surge.is_calm(now));
-        self.trust.review(self.window.delay(), self.accounts.unfinished);
-        self.new_work.is_surging = self.surge.is_on(now);
-        self.new_work.end_long_waits(now, !self.new_work.is_surging && !self.surge.is_too_much);
-        self.bulk.end_long_waits(now, true);
+        let waits = self.new_work.longest_waits(now);
+        self.usual_wait = waits[Class::Usual as usize];
+        let refused = std::mem::take(&mut self.new_work.has_refused);
+        self.surge.look(now, &self.new_work, waits, self.accounts.unfinished, refused);
+        self.new_work.surges = self.surge.refuses(now);
+        self.new_work.sweep(now);
+        self.bulk.sweep(now);
         self.seniority.tick(now);
         self.backlogs.forget_calm(now);
+    }
+
+    /// How long the oldest event that could run has waited for the lane's own executor.
+    pub fn on_oldest_event(&mut self, age: Millis) {
+        self.window.set_age(age);
+    }
+
+    /// Of the clients' calls that wait for the lane.
+    pub fn longest_wait(&self) -> Millis {
+        self.new_work.longest_wait_for_the_lane(self.now)
+    }
+
+    /// The kernel gives each thread that wants a core the same, though this lane's usual work needs more.
+    pub fn lacks_a_core(&self) -> bool {
+        (self.usual_wait >= HARMED_AFTER || self.window.is_behind()) && self.spare.waits_for_a_core()
+    }
+
+    fn gives_way(&self) -> bool {
+        self.is_asked_to_give_way && self.surge.is_on(self.now) && self.spare.is_over_its_level()
     }
 
     /// Gives the call back if it may go on at once. Executors run ahead of the log, so only this holds them to its pace.
@@ -124,31 +143,37 @@ impl Admission {
         let (now, weight) = (self.now, weight_of(&call.request));
         if !call.is_new_work() {
             if !matches!(call.request, Request::Wave(_) | Request::Deliver(_))
-                || !is_congested && (weight < BULK_WEIGHT || self.bulk.pass(&call, weight, true))
+                || !is_congested && (weight < BULK_WEIGHT || self.bulk.pass(&call, weight, Class::Excess))
             {
                 return Some(call);
             }
-            self.bulk.push(Waiting { call, weight, cost: 0, since: now, advantage: 1.0 }, true, 0, 1.0);
+            let waiting = Waiting { call, weight, cost: weight as Micros, since: now, advantage: 1.0 };
+            self.bulk.push(waiting, Claim::default(), 1.0);
             return None;
         }
         let is_free = self.is_empty() && self.surge.is_calm(now) && !self.window.is_full();
-        let (trust, strain) = (self.trust.factor(), (!is_free).then(|| self.window.strain()));
-        let is_surging = self.new_work.is_surging;
-        let held_by_space = (call.proof() != Proof::Token).then(|| self.accounts.of(&call.space).held);
-        let (is_usual, account) = self.accounts_for(&call).on_call(&call.space, weight, trust, strain);
-        let (cost, used) = (account.cost_of(&call.request, weight), account.used);
-        let held = held_by_space.unwrap_or(account.held);
-        let by_chance = if is_usual { 1.0 } else { account.exceed(now, is_surging) };
-        self.demand.on_call(weight, cost);
-        let may_go = is_usual || !self.gives_way && self.window.has_room(held, cost);
-        if may_go && !is_congested && self.new_work.pass(&call, weight, is_usual) {
-            self.on_admitted(&call, weight, cost, is_usual);
+        let (claim, account) = self.accounts_for(&call).on_call(&call.space, weight, is_free);
+        let (class, cost) = (claim.class, account.cost_of(&call.request, weight));
+        let by_chance = if class == Class::Usual || is_free { 1.0 } else { account.exceed(now) };
+        let may_go = is_free || self.has_room(class, &call, cost);
+        if may_go && !is_congested && self.new_work.pass(&call, weight, class) {
+            self.on_admitted(&call, weight, cost, class);
             return Some(call);
         }
         let by_age = call.ticket().map_or(1.0, |ticket| self.seniority.advantage(ticket, now));
+        // Equal turns alone would never even out the spaces' backlogs.
+        let is_ahead = class == Class::Excess
+            && self.surge.is_on(now)
+            && self.window.is_above_the_mean(self.accounts.of(&call.space).held);
+        let cost = if is_ahead { 2 * cost } else { cost };
         let waiting = Waiting { call, weight, cost, since: now, advantage: by_age.max(by_chance) };
-        self.new_work.push(waiting, is_usual, used, by_age);
+        self.new_work.push(waiting, claim, by_age);
         None
+    }
+
+    fn has_room(&mut self, class: Class, call: &Arrival, cost: Micros) -> bool {
+        let (may_go, account) = (class == Class::Usual || !self.gives_way(), self.accounts.of(&call.space));
+        may_go && self.window.has_room(class, account.held, cost + account.opening_cost(&call.request))
     }
 
     pub(crate) fn leave_trail(&self, space: &Name) {
@@ -163,18 +188,19 @@ impl Admission {
         }
     }
 
-    fn on_admitted(&mut self, call: &Arrival, weight: usize, cost: Micros, is_usual: bool) {
+    fn on_admitted(&mut self, call: &Arrival, weight: usize, cost: Micros, class: Class) {
         self.accounts_for(call).on_admitted(&call.space, weight);
-        self.trust.on_admitted(cost, is_usual);
-        self.surge.on_admitted(self.now, self.new_work.excess);
-        self.owed = match (self.new_work.excess, is_usual) {
-            (0, _) => 0,
-            (_, true) => self.owed + cost / USUAL_PER_EXCESS,
-            (_, false) => self.owed.saturating_sub(cost),
-        };
-        if !is_usual {
-            self.excess_went_at = self.now;
+        match class {
+            Class::Usual => self.window.on_usual_call(cost),
+            Class::Excess => self.excess_went_at = self.now,
         }
+        self.surge.on_admitted(class, self.new_work.waiting);
+        self.has_moved = true;
+        self.owed = match (self.new_work.waiting[Class::Excess as usize], class) {
+            (0, _) => 0,
+            (_, Class::Usual) => self.owed + cost / USUAL_PER_EXCESS,
+            (_, Class::Excess) => self.owed.saturating_sub(cost),
+        };
     }
 
     /// Whether a wave or a delivery needs no turn.
@@ -182,29 +208,55 @@ impl Admission {
         weight_of(request) < BULK_WEIGHT
     }
 
-    /// The next call that has waited and may now go on. The last must have been handled.
+    /// The next client's call that has waited, and now has room. The last must have been handled.
     pub fn next(&mut self, is_congested: impl Fn(SpaceHash) -> bool) -> Option<Arrival> {
-        if let Some((waiting, _)) = self.bulk.pop(self.now, &is_congested, |_| true) {
+        let now = self.now;
+        let usual_waits = self.new_work.waiting[Class::Usual as usize] > 0;
+        let trickles = !self.surge.is_on(now) && !usual_waits && now >= self.excess_went_at + TRICKLE;
+        let gives_way = self.gives_way();
+        let Self { new_work, window, accounts, owed, .. } = self;
+        let mut pop = |class, needs_room: bool| {
+            new_work.pop(now, class, &is_congested, |Waiting { call, cost, .. }| {
+                let account = accounts.of(&call.space);
+                let cost = cost + account.opening_cost(&call.request);
+                if needs_room {
+                    window.has_room(class, account.held, cost)
+                } else {
+                    trickles || *owed >= cost
+                }
+            })
+        };
+        let next = pop(Class::Excess, false)
+            .or_else(|| pop(Class::Usual, true))
+            .or_else(|| if gives_way { None } else { pop(Class::Excess, true) })?;
+        Some(self.after_a_wait(next))
+    }
+
+    /// The next call that goes on without room: a large wave or delivery, or a client's that may wait no longer.
+    pub fn next_due(&mut self, is_congested: impl Fn(SpaceHash) -> bool) -> Option<Arrival> {
+        if let Some((waiting, _)) = self.bulk.pop(self.now, Class::Excess, &is_congested, |_| true) {
             return Some(waiting.call);
         }
-        let trickles = !self.new_work.is_surging && self.now >= self.excess_went_at + TRICKLE;
-        let has_room = |Waiting { call, cost, .. }: &Waiting| {
-            trickles
-                || self.owed >= *cost
-                || !self.gives_way && self.window.has_room(self.accounts.of(&call.space).held, *cost)
-        };
-        let (Waiting { call, weight, cost, since, .. }, used) =
-            self.new_work.pop(self.now, is_congested, has_room)?;
+        let next = self.new_work.pop_overdue(self.now, is_congested)?;
+        mark!("a call is accepted without room, since it has waited as long as any may");
+        Some(self.after_a_wait(next))
+    }
+
+    fn after_a_wait(
+        &mut self,
+        (Waiting { call, weight, cost, .. }, used): (Waiting, Option<Micros>),
+    ) -> Arrival {
         if let Some(used) = used {
             mark!("an excess call goes on after a wait");
             self.accounts_for(&call).of(&call.space).used = used;
         }
-        self.on_admitted(&call, weight, cost, used.is_none() && self.now < since + BURST_WAIT);
+        let cost = cost + self.accounts.of(&call.space).opening_cost(&call.request);
+        self.on_admitted(&call, weight, cost, if used.is_some() { Class::Excess } else { Class::Usual });
         // A space with a backlog has yet to find room for it.
         if self.room_of(&call.space).is_none() {
             call.ticket().into_iter().for_each(|ticket| self.seniority.on_success(ticket));
         }
-        Some(call)
+        call
     }
 
     /// The answer to the next call that has found no room.
@@ -212,7 +264,6 @@ impl Admission {
         let call = self.new_work.refused.pop().or_else(|| self.bulk.refused.pop())?;
         if let Some(ticket) = call.ticket() {
             self.seniority.on_refusal(ticket, self.now);
-            self.surge.has_refused = true;
         }
         let error = ApiError::over_its_share();
         Some((call.from, Message::Reply { id: call.id, result: Err(error.into()) }))
@@ -232,7 +283,7 @@ impl Admission {
 
     /// During a surge, the largest such weights in the range. A new leader could not learn them until it is over.
     pub fn usual_in_a_surge(&self, range: HashRange) -> Option<Vec<(Name, u32)>> {
-        self.new_work.is_surging.then(|| {
+        self.surge.is_on(self.now).then(|| {
             let spaces = self.accounts.spaces().chain(self.signed.spaces());
             let within = spaces.filter(|space| range.contains(space.space_hash()));
             let all =
@@ -251,9 +302,15 @@ impl Admission {
         self.bulk.unpark();
     }
 
-    /// A round takes in only so much, so that runs and small calls are never kept waiting. True if that has left some.
+    /// The round has lasted long, so its further calls join the queue.
+    pub fn close_round(&mut self) {
+        self.new_work.is_closed = true;
+    }
+
+    /// A round takes in only so much, so that runs and small calls are never kept waiting. True if the next may find more.
     pub fn end_round(&mut self) -> bool {
-        self.new_work.end_round() | self.bulk.end_round()
+        let may_have_room = std::mem::take(&mut self.has_moved) && self.new_work.has_turns();
+        self.new_work.end_round() | self.bulk.end_round() | may_have_room
     }
 
     pub fn time_round(&mut self, took: Duration, on_a_core: Duration) {
@@ -275,20 +332,22 @@ impl Admission {
             return;
         }
         let account = self.accounts.on_edit(space, edit, pending);
-        self.window.hold(&mut account.held, account.unfinished, account.event_cost);
+        let work = account.work();
+        self.window.hold(&mut account.held, work);
         if edit.events > 0 {
             self.spare.on_wave(edit.longest_wait.is_some(), edit.timers * account.timer_cost);
             if pending * account.event_cost >= LONG_BACKLOG {
                 self.spare.on_wave_of_a_backlog(edit.events * account.event_cost);
             }
-            self.window.on_wave(edit);
+            self.window.on_wave(edit, account.event_cost);
+            self.has_moved = true;
             self.backlogs.on_wave(
                 self.now,
                 space,
                 edit,
                 pending,
-                account.unfinished * account.event_cost,
-                self.new_work.is_surging && !account.is_nearly_usual,
+                account.unfinished,
+                self.surge.is_on(self.now) && account.is_exceeding(self.now),
             );
         }
     }

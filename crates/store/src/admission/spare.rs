@@ -14,8 +14,8 @@ const LEVEL: f32 = 0.6;
 const MORE_FOR_BUILDS: f32 = 0.2;
 const CLIENTS_STAY: Millis = 1_000;
 const SATURATED: f32 = 0.95;
-const WAITS_COUNT_AGAIN: f32 = 2.5;
-const SLACK: f32 = 0.1;
+/// The share of its time that a lane which lacks a core waits for one.
+const WITHOUT_A_CORE: f32 = 0.1;
 const LEAST_SHARE: f32 = 0.08;
 const MOST_BESIDE_BACKLOGS: f32 = 0.5;
 /// Estimates may be too high, and executors elsewhere.
@@ -72,9 +72,12 @@ impl Spare {
         self.busy > SATURATED
     }
 
-    /// The kernel gives each thread that wants a core the same, though another lane's usual work may need more.
-    pub fn crowds_others(&self) -> bool {
-        self.busy + WAITS_COUNT_AGAIN * self.without_a_core > 1.0 + SLACK
+    pub fn is_over_its_level(&self) -> bool {
+        self.busy > LEVEL
+    }
+
+    pub fn waits_for_a_core(&self) -> bool {
+        self.without_a_core > WITHOUT_A_CORE
     }
 
     pub fn on_round(&mut self, took: Micros, on_a_core: Micros) {

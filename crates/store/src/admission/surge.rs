@@ -1,56 +1,68 @@
-//! Tells a surge, whose excess is refused, from a burst, whose excess only waits.
+//! Tells a surge, which is refused, from a burst, which only waits. As in CoDel, that goes by how long a queue has lasted.
+//!
+//! Usual and excess calls are judged alike, each by their own waits, and differ only in how long they may last.
 
 use tidewell_model::{Millis, mark};
 
-use super::gauge::Gauge;
-use super::queue::{BURST_WAIT, Queue};
+use super::gauge::{CROWD, LONG_DELAY, RELEASE};
+use super::queue::{BURST_WAIT, Class, Queue};
 
 /// A queue that has lasted this long is no longer a round's own.
-const CALM: Millis = 50;
-/// No fewer calls are a surge.
-const FEWEST: usize = 16;
-/// A queue piles up unless it has shrunk, since it was longest, by this part of what has gone on. Clients have only so many
-/// requests under way, so a flood's queue need not grow.
-const LEAST_SHRINKING: u64 = 20;
+const CALM: Millis = 100;
 const CALM_AGAIN: Millis = 250;
-/// Beside usual work, one that piles up for this long, with such waits, is more than a burst.
+/// No fewer calls are a surge.
+const FEWEST: u64 = 16;
+/// A backlog piles up unless it has shrunk by this part of what has gone on. Clients have only so many requests under way,
+/// so a flood's queue need not grow.
+const LEAST_SHRINKING: f32 = 0.05;
+/// What it has shrunk by earlier counts only up to this factor.
+const MOST_LEAD: f32 = 1.25;
+/// How long calls may pile up, by class.
+const PATIENCE: [Millis; 2] = [2_000, 3_000];
+/// The same for excess that overflows, or would harm usual work once it is overdue.
 const LONGEST_BURST: Millis = 1_100;
-const LONG_WAIT: Millis = 300;
-/// Otherwise it harms nobody else, and may be a cold start. It must then hold this much of the lane's work, and have lasted
-/// as long, unless it is full or its calls have waited as long as any may.
-const MOST_WORK: Millis = 2 * BURST_WAIT;
-const TRIAL: Millis = 200;
-const TRIAL_EVERY: Millis = 1_500;
-/// After a failure, a new leader that was told nothing usual has cold caches, and gets what has waited for it.
+/// For that, usual calls are this part of all that go on, and excess ones of the backlog. Less is chance on a slow lane.
+const LEAST_PART: u64 = 4;
+/// A queue that piles up again so soon after refusals gets no such time, or the waits would swing between short and seconds.
+const RELAPSE_WITHIN: Millis = 2_000;
+/// A new leader has cold caches, gets what has waited for it, and does not know what is usual, unless it was told
+/// within the second of these.
 const SETTLING: Millis = 5_000;
 const LONGEST_MOVE: Millis = 10_000;
 
+/// The time since none of a class's calls last waited.
+#[derive(Clone, Copy, Debug, Default)]
+struct Spell {
+    began_at: Option<Millis>,
+    /// The calls that have gone on, by class.
+    admitted: [u64; 2],
+}
+
 #[derive(Debug, Default)]
 pub struct Surge {
-    gauge: Gauge,
-    /// When no excess last waited, and how many calls have gone on since.
-    emptied_at: Millis,
-    admitted: u64,
-    /// At the last look.
-    waited: usize,
-    /// Since it was empty, with the accepted events that had not finished.
-    peak_backlog: u64,
-    admitted_at_peak: u64,
+    /// By class.
+    spells: [Spell; 2],
+    refuses_until: [Millis; 2],
+    looked_at: Millis,
+    /// A backlog below this has been shrinking. It falls with each call that goes on.
+    bound: f32,
     piles_until: Millis,
     settled_at: Millis,
     expects_shard_until: Millis,
-    pub has_refused: bool,
-    /// What waits is more than can be taken in whole, as a burst is.
-    pub is_too_much: bool,
 }
 
 impl Surge {
-    /// This many excess calls are still `waiting`.
-    pub fn on_admitted(&mut self, now: Millis, waiting: usize) {
-        self.admitted += 1;
-        if waiting == 0 {
-            (self.emptied_at, self.admitted, self.waited, self.piles_until) = (now, 0, 0, 0);
-            self.gauge.on_empty(now);
+    /// So many calls are still `waiting`.
+    pub fn on_admitted(&mut self, class: Class, waiting: [usize; 2]) {
+        self.bound -= LEAST_SHRINKING;
+        for (spell, waiting) in self.spells.iter_mut().zip(waiting) {
+            spell.admitted[class as usize] += 1;
+            if waiting == 0 {
+                *spell = Spell::default();
+            }
+        }
+        if waiting == [0; 2] {
+            self.piles_until = 0;
         }
     }
 
@@ -64,47 +76,69 @@ impl Surge {
         }
     }
 
-    pub fn look(&mut self, now: Millis, queue: &Queue, unfinished: u64, guards_usual_work: bool) {
-        let (waiting, longest_wait) = (queue.excess, queue.longest_wait(now));
-        let backlog = waiting as u64 + unfinished;
-        let (was_on, waited) = (self.is_on(now), std::mem::replace(&mut self.waited, waiting));
-        if waited == 0 {
-            // The lane may have been idle, or paused.
-            self.emptied_at = self.emptied_at.max(now - longest_wait);
-            self.peak_backlog = 0;
-        }
-        let lasted = now - self.emptied_at;
-        let overflows = self.has_refused && !was_on;
-        if backlog >= self.peak_backlog || overflows {
-            (self.peak_backlog, self.admitted_at_peak) = (backlog, self.admitted);
-        }
-        let shrinks = LEAST_SHRINKING * (self.peak_backlog - backlog) > self.admitted - self.admitted_at_peak;
-        let piles_up = !shrinks && waited > 0 && lasted >= CALM;
-        if piles_up {
+    /// By class: `waits` are the longest, and `refused` tells whether any call has been since the last look.
+    pub fn look(
+        &mut self,
+        now: Millis,
+        queue: &Queue,
+        waits: [Millis; 2],
+        unfinished: u64,
+        refused: [bool; 2],
+    ) {
+        let passed = now.saturating_sub(std::mem::replace(&mut self.looked_at, now));
+        let (was_on, backlog) = (self.is_on(now), queue.waiting.iter().sum::<usize>() as u64 + unfinished);
+        let overflows = refused.contains(&true) && !was_on;
+        let is_new = self.spells.iter().all(|spell| spell.began_at.is_none());
+        let piles_up = backlog as f32 >= self.bound || overflows || is_new;
+        self.bound =
+            self.bound.clamp(backlog as f32, backlog as f32 * if piles_up { 1.0 } else { MOST_LEAD });
+        for class in [Class::Usual, Class::Excess] {
+            let index = class as usize;
+            let (spell, until) = (&mut self.spells[index], &mut self.refuses_until[index]);
+            let (waiting, wait) = (queue.waiting[index] as u64, waits[index]);
+            if refused[index] && now < *until {
+                // So it ends unless it is needed for most of the time.
+                *until = (now + RELEASE).min(*until + 2 * passed);
+            }
+            if waiting == 0 {
+                *spell = Spell::default();
+                continue;
+            }
+            // The lane may have been paused.
+            let lasted = now - *spell.began_at.get_or_insert(now - wait.min(CALM / 2));
+            if !piles_up || lasted < CALM {
+                continue;
+            }
             self.piles_until = now + CALM_AGAIN;
+            let [usual, excess] = spell.admitted;
+            let harms = LEAST_PART * usual > usual + excess && LEAST_PART * waiting > backlog;
+            let is_too_much = wait >= BURST_WAIT && waiting * lasted > PATIENCE[index] * (usual + excess);
+            let is_urgent =
+                class == Class::Excess && now >= self.settled_at && (harms || overflows || is_too_much);
+            let (patience, long_wait) = match () {
+                _ if *until > 0 && now < *until + RELAPSE_WITHIN => (LONG_DELAY, LONG_DELAY / 2),
+                _ if is_urgent => (LONGEST_BURST, LONG_DELAY),
+                _ => (PATIENCE[index], LONG_DELAY),
+            };
+            // A few calls may pile up by chance.
+            let is_many = backlog >= CROWD || (overflows || is_too_much || was_on) && waiting >= FEWEST;
+            if lasted >= patience && wait >= long_wait && is_many {
+                *until = now + RELEASE;
+            }
         }
-        // Whatever is accepted from a long queue is late, so one that can only get longer is not given time to stand.
-        let is_long = lasted >= LONGEST_BURST && longest_wait >= LONG_WAIT && waited >= FEWEST;
-        self.is_too_much = piles_up && is_long && waiting as u64 * lasted > MOST_WORK * self.admitted;
-        self.is_too_much &= now >= self.settled_at;
-        let does_harm = guards_usual_work || overflows || self.is_too_much && lasted >= MOST_WORK;
-        if piles_up && is_long && does_harm && now >= self.settled_at {
-            self.gauge.trip(now);
-        }
-        self.gauge.close(now, longest_wait, backlog, std::mem::take(&mut self.has_refused));
         if !was_on && self.is_on(now) {
             mark!("a lane begins to refuse a surge");
-            tracing::info!(waiting, "a lane is overloaded, and refuses what spaces ask for beyond the usual");
+            tracing::info!(waiting = ?queue.waiting, "a lane is overloaded, and refuses what has waited long");
         }
+    }
+
+    /// By class. Excess is refused whenever usual calls are.
+    pub fn refuses(&self, now: Millis) -> [bool; 2] {
+        [now < self.refuses_until[Class::Usual as usize], self.is_on(now)]
     }
 
     pub fn is_on(&self, now: Millis) -> bool {
-        self.gauge.stands(now)
-    }
-
-    /// Holding excess back makes a queue by itself, so now and then the lane tries whether all would fit.
-    pub fn may_hold_back(&self, now: Millis) -> bool {
-        !self.is_calm(now) && (now - self.emptied_at) % TRIAL_EVERY >= TRIAL
+        self.refuses_until.iter().any(|&until| now < until)
     }
 
     pub fn is_calm(&self, now: Millis) -> bool {

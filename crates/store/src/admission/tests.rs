@@ -33,6 +33,10 @@ struct Lane {
     /// Each space's events, with when they were accepted.
     pending: Vec<VecDeque<(CallId, Millis)>>,
     turns: VecDeque<usize>,
+    /// If its executor is its own: the spaces that had no event before, and run their new one ahead of the others' turns.
+    visits: Option<VecDeque<usize>>,
+    /// The spaces from this one on wait for loads that never come.
+    first_stuck: usize,
     /// How many times the usual CPU time each space's events take, and the time that is left in this step.
     slowness: Vec<i64>,
     time_left: i64,
@@ -62,6 +66,8 @@ impl Lane {
             names: (0..=spaces).map(|number| Name::new(&format!("s{number}")).unwrap()).collect(),
             pending: vec![VecDeque::new(); spaces + 1],
             turns: VecDeque::new(),
+            visits: None,
+            first_stuck: usize::MAX,
             slowness: vec![1; spaces + 1],
             time_left: 0,
             stint: 0,
@@ -112,7 +118,12 @@ impl Lane {
                 return self.refuse(call.id);
             }
         }
-        self.travelling.extend(self.pending[space].is_empty().then_some((self.now + self.distance, space)));
+        if self.pending[space].is_empty() && space < self.first_stuck {
+            match &mut self.visits {
+                Some(visits) => visits.push_back(space),
+                None => self.travelling.push_back((self.now + self.distance, space)),
+            }
+        }
         self.pending[space].push_back((call.id, self.now));
         let edit = Finished { of_clients: 1, ..Finished::default() };
         self.admission.on_edit(&call.space, edit, self.pending[space].len() as u64);
@@ -126,7 +137,7 @@ impl Lane {
     }
 
     fn take_in(&mut self) {
-        while let Some(call) = self.admission.next(|_| false) {
+        while let Some(call) = self.admission.next(|_| false).or_else(|| self.admission.next_due(|_| false)) {
             self.accept(call);
         }
         while let Some((_, Message::Reply { id, .. })) = self.admission.next_refusal() {
@@ -144,12 +155,13 @@ impl Lane {
     fn step(&mut self, pace: f32) {
         self.time_left = self.time_left.min(0) + if pace > 0.0 { 1_000 * STEP as i64 } else { 0 };
         while self.time_left > 0 {
-            if self.turns.is_empty() {
+            if self.turns.is_empty() && self.visits.as_ref().is_none_or(VecDeque::is_empty) {
                 self.admission.end_round();
                 self.take_in();
             }
             self.arrive();
-            let Some(space) = self.turns.pop_front() else { break };
+            let visit = self.visits.as_mut().and_then(VecDeque::pop_front);
+            let Some(space) = visit.or_else(|| self.turns.pop_front()) else { break };
             let (id, accepted_at) = self.pending[space].pop_front().unwrap();
             let (wait, left) = (self.now - accepted_at, self.pending[space].len());
             let took = (1e3 * STEP as f32 / pace) as i64 * self.slowness[space];
@@ -402,22 +414,24 @@ fn forged_webhooks_do_not_take_the_room_of_real_ones() {
 }
 
 #[test]
-fn a_surge_gets_less_of_a_lane_that_has_to_wait_for_its_core() {
-    let finished = |on_a_core: f32, usual: u64| {
+fn a_surge_gets_less_of_a_lane_while_another_lanes_usual_work_lacks_a_core() {
+    let play = |pace: f32, on_a_core: f32, flood: usize, is_asked: bool| {
         let mut lane = Lane::new(30);
         for step in 0..1_500 {
-            (0..usual).for_each(|number| lane.post(QUIET, 300 * step + number));
-            let flood = if step < 1_000 { 0 } else { 300 };
-            (0..flood).for_each(|number| lane.post(1 + number % 30, 300 * step + number as u64));
-            lane.step(100.0);
-            let took = Duration::from_micros(100) * std::mem::take(&mut lane.finished_keys).len() as u32;
+            let (flood, pace) = if step < 1_000 { (0, 100.0) } else { (flood, pace) };
+            lane.admission.is_asked_to_give_way = is_asked;
+            (0..30).for_each(|number| lane.post(1 + number % 10, 300 * step + number as u64));
+            (0..flood).for_each(|number| lane.post(11 + number % 20, 300 * step + number as u64));
+            lane.step(pace);
+            let took = Duration::from_millis(STEP).mul_f32(lane.finished_keys.drain(..).len() as f32 / pace);
             lane.admission.time_round(took, took.mul_f32(on_a_core));
         }
-        lane.seconds[14].finished
+        (lane.seconds[14].finished, lane.admission.lacks_a_core())
     };
-    let (alone, crowded) = (finished(0.97, 30), finished(0.6, 30));
-    assert!(finished(0.6, 0) > 9_900, "nobody gains where nothing is usual");
-    assert!(alone > 9_900 && (5_000..8_000).contains(&crowded), "{alone}, {crowded}");
+    assert!(play(25.0, 0.6, 0, false).1 && !play(25.0, 0.97, 0, false).1);
+    let [(alone, asks), (beside, _)] = [false, true].map(|is_asked| play(100.0, 0.6, 300, is_asked));
+    assert!(alone > 9_900 && !asks && (5_000..8_000).contains(&beside), "{alone}, {asks}, {beside}");
+    assert_eq!(play(100.0, 0.6, 50, true).0, 8_000, "what fits is not held back");
 }
 
 #[test]
@@ -463,14 +477,48 @@ fn the_neighbour_of_a_flood_is_spared() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the neighbour waits a second step")]
-fn known_issue_the_neighbour_of_floods_that_run_in_stints_waits_longer_than_the_limit() {
-    let seconds = Lane::new(30).play(|_| 200, |_| 100);
-    assert!(seconds.iter().all(|second| second.quiet_refused == 0 && second.quiet_wait <= 2 * STEP));
-    assert!(
-        seconds.iter().all(|second| second.quiet_wait <= STEP),
-        "known issue: the neighbour waits a second step"
-    );
+fn the_neighbour_of_floods_that_run_in_stints_is_spared() {
+    for (visits, wait) in [(Some(VecDeque::new()), STEP), (None, 2 * STEP)] {
+        let seconds = Lane { visits, ..Lane::new(30) }.play(|_| 200, |_| 100);
+        let waits = Vec::from_iter(seconds.iter().map(|second| second.quiet_wait));
+        assert!(
+            seconds.iter().all(|second| second.quiet_refused == 0 && second.quiet_wait <= wait),
+            "{waits:?}"
+        );
+    }
+}
+
+#[test]
+fn usual_calls_that_are_too_many_wait_before_their_acceptance() {
+    let (mut lane, mut keys, mut longest) = (Lane::new(3_000), 0u64.., 0);
+    while lane.now < 25_000 {
+        keys.by_ref().take(80).for_each(|key| lane.post(1 + key as usize % 3_000, key));
+        lane.step(if lane.now < 15_000 { 100.0 } else { 20.0 });
+        let oldest = lane.pending.iter().filter_map(|events| Some(lane.now - events.front()?.1)).max();
+        lane.admission.on_oldest_event(oldest.unwrap_or(0));
+        // In between, calls are overdue, and the lane has yet to refuse them.
+        longest = longest.max(oldest.filter(|_| !(16_500..23_000).contains(&lane.now)).unwrap_or(0));
+    }
+    assert!(longest <= 300, "{longest}");
+    assert!(refusals(&lane.seconds[..17]) == 0 && lane.seconds[24].finished >= 1_900);
+}
+
+#[test]
+fn usual_calls_do_not_wait_for_spaces_whose_loads_hang() {
+    let (mut lane, mut keys) = (Lane::new(600), 0u64..);
+    while lane.now < 30_000 {
+        lane.first_stuck = if lane.now < 15_000 { usize::MAX } else { 200 };
+        keys.by_ref().take(60).for_each(|key| lane.post(1 + key as usize % 600, key));
+        lane.step(100.0);
+    }
+    let longest = lane.seconds.iter().flat_map(|second| &second.waits).max();
+    assert!(refusals(&lane.seconds) == 0 && longest <= Some(&(5 * STEP)), "{longest:?}");
+}
+
+#[test]
+fn a_surge_that_pauses_for_a_second_is_not_taken_for_a_new_burst() {
+    let seconds = Lane::new(300).play(|now| if (10_000..11_500).contains(&now) { 50 } else { 200 }, |_| 100);
+    assert_held(&seconds[12..20], 100, 300);
 }
 
 #[test]
@@ -551,7 +599,7 @@ fn a_slow_and_crowded_lane_that_starts_near_its_peak_refuses_nothing() {
 fn a_surge_of_clients_that_have_only_so_many_posts_under_way_does_not_become_usual() {
     let (mut lane, mut keys) = (Lane::new(150), 0u64..);
     while lane.now < 16_000 {
-        let room = 3_000usize.saturating_sub(lane.admission.new_work.excess);
+        let room = 3_000usize.saturating_sub(lane.admission.new_work.waiting[Class::Excess as usize]);
         for (first, count) in [(0, 60), (75, if lane.now < 10_000 { 0 } else { room.min(300) })] {
             keys.by_ref().take(count).for_each(|key| lane.post(first + popular(key, 75), key));
         }
@@ -680,14 +728,13 @@ fn spaces_far_from_their_executor_are_let_in_again_after_a_flood() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a distant executor's flood waits over 250 ms")]
-fn known_issue_a_flood_far_from_its_executor_waits_longer_than_the_limit() {
+fn a_flood_far_from_its_executor_waits_no_longer_than_others() {
     let is_held = |spaces| {
         let seconds = Lane { distance: 150, longest_stint: 0, ..Lane::new(spaces) }
             .play(|now| if now < 20_000 { 200 } else { 80 }, |_| 100);
         seconds[12..20].iter().all(|second| second.p99() < 250)
     };
-    assert!(is_held(30) && is_held(100), "known issue: a distant executor's flood waits over 250 ms");
+    assert!(is_held(30) && is_held(100));
 }
 
 #[test]
@@ -830,6 +877,22 @@ fn a_growing_queue_of_slow_events_is_limited_before_it_holds_minutes_of_work() {
     let flooded = limited_at(0, 25).unwrap();
     assert!((200..400).contains(&flooded), "{flooded}");
     assert_eq!(limited_at(1_000, 0), None, "one that does not grow has its 3 s");
+}
+
+#[test]
+fn a_cold_spaces_burst_is_not_limited_for_the_cost_of_a_few_waves() {
+    let (space, mut admission, mut pending) = (Name::new("a").unwrap(), Admission::default(), 0);
+    for now in (10..5_000).step_by(10) {
+        admission.update(now);
+        let posted = if now <= 1_000 { 80 } else { 0 };
+        // Now and then, many runs have begun and few have ended.
+        let events = (pending + posted).min(if now % 500 < 450 { 20 } else { 2 });
+        pending = pending + posted - events;
+        let (effort, of_clients) = (Effort { micros: 10_000, waited: 0 }, posted as i64 - events as i64);
+        let wave = Finished { events, longest_wait: Some(now), effort, of_clients, ..Finished::default() };
+        admission.on_edit(&space, wave, pending);
+        assert_eq!(admission.room_of(&space), None, "at {now}");
+    }
 }
 
 #[test]

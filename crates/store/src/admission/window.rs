@@ -1,23 +1,33 @@
-//! How much CPU time the accepted events of clients may still need, if excess work is to join them.
+//! How much CPU time the accepted events of clients may still need, if more are to join them.
 //!
 //! As much is let in as finishes, so the least window keeps a lane's own executor busy at any speed, and nothing has to be
 //! learned first. More is needed where events travel or wait for loads. So the window grows while executors report that events
 //! find their thread free. That wait is a pure queue: no distance and no slow disk is part of it.
+//!
+//! Usual calls have some room beyond it. But costs are only estimates, so the age of the oldest event that could run has the
+//! last word. While that is too old, or their room is full, usual calls replace most of what finishes, and no others go on.
 
 use tidewell_model::Millis;
 
+use super::queue::Class;
 use super::{Finished, Micros};
 
 const LEAST: Micros = 10_000;
 /// Few enough spaces then take turns with a large steady one for that to keep up.
 const LEAST_IN_A_SURGE: Micros = 2_000;
+const MORE_FOR_USUAL: Micros = 40_000;
+/// The age at which the lane is late.
+const LATE: Millis = 50;
+/// The part of what finishes that a full window takes in again, and how much of that it keeps unused.
+const REPLACED: f32 = 0.875;
+const MOST_FREED: f32 = 20_000.0;
 /// Spaces take turns, so one backlog delays the others only so much, however long it is. Events on their way count too.
 const MOST_OF_A_SPACE: Micros = 6_000;
 /// A space whose events have not moved for one or two of these holds no room.
 const EPOCH: Millis = 1_000;
 const INTERVAL: Millis = 10;
 /// The wait for an executor's thread that it is steered to, or an eighth of the way there and back if that is more.
-const TARGET: f32 = 8.0;
+const TARGET: f32 = 6.0;
 /// No event counts for more.
 const LONGEST_WAIT: Millis = 400;
 /// With a longer wait for the Raft thread there is no room at all.
@@ -41,6 +51,7 @@ struct Sum {
 #[derive(Debug, Default)]
 pub struct Window {
     size: Micros,
+    is_surging: bool,
     epoch: u64,
     /// Of the spaces that last moved in this epoch, and in the one before.
     sums: [Sum; 2],
@@ -52,10 +63,17 @@ pub struct Window {
     /// What events take apart from that.
     round_trip: f32,
     log_delay: f32,
+    /// How long the oldest event has waited for the lane's own executor.
+    age: Millis,
+    /// In microseconds.
+    freed: f32,
+    /// Of the event that finished last.
+    last_cost: Micros,
 }
 
 impl Window {
     pub fn update(&mut self, now: Millis, is_wanted: bool, is_surging: bool) {
+        self.is_surging = is_surging;
         let epochs = (now / EPOCH).saturating_sub(self.epoch);
         (0..epochs.min(2)).for_each(|_| self.sums = [Sum::default(), self.sums[0]]);
         self.epoch += epochs;
@@ -89,12 +107,11 @@ impl Window {
     }
 
     pub fn is_full(&self) -> bool {
-        self.in_use().cost >= self.size || self.log_delay >= LONG_LOG_DELAY
+        self.in_use().cost >= self.size || self.is_late()
     }
 
-    /// From 0 to 1: how far usual work has overfilled it.
-    pub fn strain(&self) -> f32 {
-        (self.in_use().cost.saturating_sub(self.size + 2 * LEAST) as f32 / (4 * LEAST) as f32).min(1.0)
+    fn is_late(&self) -> bool {
+        self.is_behind() || self.log_delay >= LONG_LOG_DELAY
     }
 
     fn in_use(&self) -> Sum {
@@ -103,24 +120,54 @@ impl Window {
     }
 
     /// A space may always have an equal part, so that quick events do not wait for slow ones.
-    pub fn has_room(&self, held: Held, cost: Micros) -> bool {
-        let (size, in_use) = (self.size.max(LEAST_IN_A_SURGE), self.in_use());
-        self.log_delay < LONG_LOG_DELAY && in_use.cost.min(2 * in_use.spaces * (held.cost + cost)) < size
+    pub fn has_room(&self, class: Class, held: Held, cost: Micros) -> bool {
+        let more = match class {
+            Class::Usual if self.is_surging => LEAST,
+            Class::Usual => MORE_FOR_USUAL,
+            Class::Excess => 0,
+        };
+        let (size, in_use) = (self.size.max(LEAST_IN_A_SURGE) + more, self.in_use());
+        !self.is_late() && in_use.cost.min(2 * in_use.spaces * (held.cost + cost)) < size
+            || class == Class::Usual && self.freed > 0.0
     }
 
-    pub fn hold(&mut self, held: &mut Held, events: u64, each: Micros) {
+    pub fn is_above_the_mean(&self, held: Held) -> bool {
+        let in_use = self.in_use();
+        held.cost * in_use.spaces > in_use.cost
+    }
+
+    pub fn set_age(&mut self, age: Millis) {
+        if age >= LATE && self.age < LATE {
+            self.freed = 0.0;
+        }
+        self.age = age;
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.age >= LATE
+    }
+
+    pub fn on_usual_call(&mut self, cost: Micros) {
+        // If all events have become dearer, the estimates of most spaces do not show it yet.
+        let cost = if self.is_behind() { cost.max(self.last_cost) } else { cost };
+        self.freed -= if self.freed > 0.0 { cost as f32 } else { 0.0 };
+    }
+
+    pub fn hold(&mut self, held: &mut Held, work: Micros) {
         if let Some(sum) = self.sums.get_mut((self.epoch - held.epoch) as usize) {
             sum.cost -= held.cost;
             sum.spaces -= u64::from(held.cost > 0);
         }
         let most = MOST_OF_A_SPACE + (1e3 * self.round_trip) as Micros;
-        *held = Held { cost: (events * each).min(most), epoch: self.epoch };
+        *held = Held { cost: work.min(most), epoch: self.epoch };
         let sum = &mut self.sums[0];
         sum.cost += held.cost;
-        sum.spaces += u64::from(events > 0);
+        sum.spaces += u64::from(work > 0);
     }
 
-    pub fn on_wave(&mut self, wave: Finished) {
+    pub fn on_wave(&mut self, wave: Finished, each: Micros) {
+        self.freed = MOST_FREED.min(self.freed + REPLACED * (wave.events * each) as f32);
+        self.last_cost = each;
         self.finished += wave.events;
         self.waits += wave.events * wave.effort.waited.min(LONGEST_WAIT);
         if let Some(whole) = wave.longest_wait {
@@ -140,7 +187,7 @@ impl Window {
 
     /// How long accepted work waits for threads.
     pub fn delay(&self) -> f32 {
-        self.run_delay + self.log_delay
+        self.run_delay.max(self.age as f32) + self.log_delay
     }
 
     pub fn is_quick(&self) -> bool {

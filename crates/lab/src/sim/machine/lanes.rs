@@ -1,5 +1,6 @@
 //! A simulated node's lanes.
 
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ use tidewell_replica::memory::MemorySnapshot;
 
 use super::cold_spaces::ColdSpaces;
 use super::port::Port;
+use super::progress::Progress;
 use super::runner::SeededRunner;
 use super::store::{RETENTION, SimStore};
 
@@ -29,12 +31,14 @@ type Input = LaneInput<MemorySnapshot>;
 
 struct Thread {
     lane: Lane<SeededRunner, MemorySnapshot>,
+    progress: Rc<Progress>,
     inbox: Vec<Input>,
     /// Each with the time at which another thread has done it.
     errands: Vec<(Millis, Errand)>,
     vitals: Vitals,
     checks_at: Millis,
     has_reported: bool,
+    lacks_a_core: bool,
     rests_until: Duration,
     cold_spaces: ColdSpaces,
 }
@@ -105,14 +109,21 @@ impl SimLanes {
                 info.role.stores().then(|| leaders(id)),
                 info.role.executes().then(|| executor(id)),
             );
-            lane.set_tap(Box::new(move |message| world.network().audit.read(me, me, message)));
+            let progress = Rc::new(Progress::default());
+            let tapped = progress.clone();
+            lane.set_tap(Box::new(move |message| {
+                world.network().audit.read(me, me, message);
+                tapped.note(message);
+            }));
             Thread {
                 lane,
+                progress,
                 inbox: Vec::new(),
                 errands: Vec::new(),
                 vitals: Vitals::default(),
                 checks_at: 0,
                 has_reported: false,
+                lacks_a_core: false,
                 rests_until: Duration::ZERO,
                 cold_spaces: ColdSpaces::default(),
             }
@@ -168,6 +179,7 @@ impl SimLanes {
         let at = Duration::from_millis(now.mono);
         let busy = self.port.busy().unwrap_or(world.knobs.executor_busy);
         let mut patience = Vitals::default().good_for();
+        let lacking = self.threads.iter().filter(|it| it.lacks_a_core).count();
         for thread in self.threads.iter_mut().skip(self.port.conditions().thread_stalled.into()) {
             if world.rng().random_ratio(world.knobs.late_lanes_percent, 100) {
                 patience = Duration::ZERO;
@@ -193,7 +205,11 @@ impl SimLanes {
             thread.lane.take_in(now, thread.inbox.drain(..));
             thread.has_reported =
                 self.draining && thread.lane.executor.as_mut().is_none_or(|it| it.report_usage());
-            thread.lane.work(now, |_| steps.next().is_some());
+            let mut visits = 0..world.knobs.steps_per_round;
+            thread.lane.work(now, || visits.next().is_none(), |_| steps.next().is_some());
+            if let Some(executor) = &thread.lane.executor {
+                thread.progress.end_round(executor.stats(), world.knobs.preempt_percent > 0);
+            }
             let work = thread.lane.end_round(at, false);
             // Its rounds take no time, so its lanes would always have some to spare.
             let took = TICK.mul_f32(world.knobs.executor_busy);
@@ -203,6 +219,7 @@ impl SimLanes {
             if let Some(hosts) = world.network().hosts.as_mut().filter(|_| !opening.is_zero()) {
                 hosts.work(world.elapsed(), self.port.me, opening);
             }
+            thread.lacks_a_core = thread.lane.share_cores(lacking > usize::from(thread.lacks_a_core));
             if now.mono >= thread.checks_at {
                 thread.checks_at = now.mono + CHECK_INTERVAL;
                 thread.lane.check_invariants();
@@ -223,7 +240,7 @@ impl SimLanes {
                 now.mono,
                 [busy + cold, cold],
                 self.port.delay() + delay,
-                stats.queue_wait,
+                thread.lane.queue_wait(),
             );
             let rest = thread.lane.rest(at);
             assert!(rest <= Some(TICK), "no rest holds up a lane's timeouts");

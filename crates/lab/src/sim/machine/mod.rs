@@ -9,6 +9,7 @@ mod hardware;
 mod lanes;
 mod port;
 mod process;
+mod progress;
 mod replies;
 mod runner;
 mod store;
