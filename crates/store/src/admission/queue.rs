@@ -93,7 +93,7 @@ pub struct Waiting {
 type Turn = (i64, u64);
 
 #[derive(Debug, Default)]
-struct Line {
+struct SpaceQueue {
     calls: VecDeque<Waiting>,
     /// This many of the first count as usual.
     usual: usize,
@@ -105,7 +105,7 @@ struct Line {
     parked_at: Option<Millis>,
 }
 
-impl Line {
+impl SpaceQueue {
     fn has_waited_for_log(&self, call: &Waiting) -> bool {
         self.parked_at >= Some(call.since)
     }
@@ -122,7 +122,7 @@ impl Line {
 
 #[derive(Debug, Default)]
 pub struct Queue {
-    lines: HashMap<LineId, Line>,
+    lines: HashMap<LineId, SpaceQueue>,
     /// Each line is in its class's, unless it is parked until its shard's log has caught up.
     turns: [BTreeMap<Turn, LineId>; 2],
     parked: Vec<LineId>,
@@ -175,7 +175,8 @@ impl Queue {
         }
         self.mean_cost = (15 * self.mean_cost + waiting.cost) / 16;
         let used = claim.used.max(self.clock.saturating_sub(HEAD_START * self.mean_cost));
-        let line = self.lines.entry(id.clone()).or_insert_with(|| Line { used, ..Line::default() });
+        let line =
+            self.lines.entry(id.clone()).or_insert_with(|| SpaceQueue { used, ..SpaceQueue::default() });
         (line.weight, self.weight) = (line.weight + waiting.weight, self.weight + waiting.weight);
         let is_senior = line.calls.len() == 1 && waiting.advantage > line.calls[0].advantage;
         line.calls.push_back(waiting);
@@ -305,7 +306,7 @@ impl Queue {
 
     /// By class. Usual calls that have waited for the log do not count.
     pub fn longest_waits(&self, now: Millis) -> [Millis; 2] {
-        let longest = |oldest: fn(&Line) -> Option<&Waiting>| {
+        let longest = |oldest: fn(&SpaceQueue) -> Option<&Waiting>| {
             self.lines.values().filter_map(oldest).map(|it| now - it.since).max().unwrap_or(0)
         };
         [

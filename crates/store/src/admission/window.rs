@@ -182,7 +182,8 @@ impl Window {
     }
 
     pub fn on_log_delay(&mut self, delay: Millis) {
-        self.log_delay = delay as f32;
+        // A long pause is over by the time that it is reported.
+        self.log_delay = (delay as f32).min(2.0 * LONG_LOG_DELAY);
     }
 
     /// How long accepted work waits for threads.
