@@ -47,6 +47,12 @@ impl Engine for Sink {
         tidewell_replica::Waiting::default()
     }
 
+    fn import(&mut self, _: u64, _: tidewell_replica::Import) {}
+
+    fn import_state(&self, _: u64) -> tidewell_replica::ImportState {
+        tidewell_replica::ImportState::Failed
+    }
+
     fn records(&self) -> Result<Vec<(ShardId, Bytes)>, ReadError> {
         Ok(Vec::new())
     }

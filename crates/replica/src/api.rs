@@ -38,8 +38,8 @@ pub struct Config {
     pub pending_bytes: usize,
     /// The size that appends to a lagging copy and chunks of snapshots aim for.
     pub chunk_bytes: usize,
-    /// For all the snapshots that this node sends. It takes new copies in at up to twice this, and at half of
-    /// it when it is busy.
+    /// For all the snapshots that this node sends. It sends and takes in new copies at up to twice this in all,
+    /// and at an eighth of it while its events wait.
     pub snapshot_bytes_per_s: usize,
 }
 

@@ -197,15 +197,17 @@ impl<T> Context<T> {
         let was_full = self.strain.was_full_within(self.config.stall_ms(), self.now);
         let reasons = [
             (self.draining || self.is_stalled).then_some(Reluctance::Unable),
-            was_full.then_some(Reluctance::Full),
+            (was_full || self.is_engine_stuck()).then_some(Reluctance::Full),
             // Scans of a leader meet a bad block even among rows that have been replaced.
             (self.now < self.slow_until || self.peers.has_own_bad_file()).then_some(Reluctance::Slow),
         ];
         reasons.into_iter().flatten().fold(self.host_reluctance, Ord::max)
     }
 
+    /// Whether the groups that this node leads get nowhere: its engine stands still, or has taken no new work for very long.
     pub fn is_engine_stuck(&self) -> bool {
         self.strain.is_stuck_for(self.config.stall_ms(), self.now)
+            || self.strain.is_behind_for(self.config.quiet_ms, self.now)
     }
 
     pub fn rumour(&self, group: ShardId) -> Rumour {

@@ -42,6 +42,29 @@ pub enum EngineWrite<'a> {
     },
 }
 
+/// A step in taking a snapshot's rows in as whole files, which costs far less than writing them.
+///
+/// An earlier batch has deleted all rows in the range, and nobody reads or writes it meanwhile. The rows become durable,
+/// and visible, at any moment after that batch and the `End`. Both the `Begin` and the `End` need a flush to follow.
+#[derive(Clone, Debug)]
+pub enum Import {
+    Begin(HashRange),
+    /// A chunk, which goes on in the order of its table where the last one ended.
+    Rows(Bytes),
+    End,
+    /// No row arrives after any later batch. This also follows an import that is done or has failed.
+    Forget,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ImportState {
+    TakesRows,
+    Busy,
+    /// All rows are durable, and visible after the next flush.
+    Done,
+    Failed,
+}
+
 pub trait Engine: View {
     type Snapshot: View + Send + Sync + 'static;
 
@@ -50,6 +73,11 @@ pub trait Engine: View {
 
     /// Applies a batch in order and atomically.
     fn write(&mut self, batch: &[EngineWrite<'_>]) -> Result<(), WriteError>;
+
+    /// It never waits. Each import has a number of its own.
+    fn import(&mut self, number: u64, step: Import);
+
+    fn import_state(&self, number: u64) -> ImportState;
 
     /// Whether it takes writes faster than it can store them, so that they will soon have to wait.
     fn is_behind(&self) -> bool {

@@ -8,11 +8,14 @@ use parking_lot::Mutex;
 use tidewell_model::storage::{HashRange, MemoryTables, Period, ReadError, Scan, Table, View};
 use tidewell_model::{ShardId, SpaceHash};
 
-use crate::command::Territory;
+use crate::command::{Rows, Territory};
 use crate::layout::{Record, decode_stored};
 use crate::spoilt::SPOILT;
 use crate::waiting::{WAITING, Waiting, is_delta};
-use crate::{Engine, EngineWrite, Entry, Log, LogBatch, LogWrite, StoredGroup, WriteError};
+use crate::writes::row_write;
+use crate::{
+    Engine, EngineWrite, Entry, Import, ImportState, Log, LogBatch, LogWrite, StoredGroup, WriteError,
+};
 
 #[derive(Clone, Default)]
 struct LogDisk {
@@ -213,8 +216,16 @@ impl View for MemorySnapshot {
     }
 }
 
+struct MemoryImport {
+    range: HashRange,
+    chunks: Vec<Bytes>,
+    state: ImportState,
+}
+
 #[derive(Default)]
 struct EngineDisk {
+    imports: BTreeMap<u64, MemoryImport>,
+    imports_fail: bool,
     current: MemorySnapshot,
     flushed: MemorySnapshot,
     full: bool,
@@ -232,6 +243,14 @@ impl MemoryEngine {
     /// Makes all writes so far durable. A real engine also does this when nobody asks.
     pub fn flush(&self) {
         let disk = &mut *self.0.lock();
+        for import in disk.imports.values_mut().filter(|it| it.state == ImportState::Busy) {
+            // One that fails may have left some of its rows.
+            let taken = import.chunks.len() / if disk.imports_fail { 2 } else { 1 };
+            for chunk in &std::mem::take(&mut import.chunks)[..taken] {
+                Rows::of(chunk).unwrap_or_default().for_each(|row| disk.current.apply(row_write(row)));
+            }
+            import.state = if disk.imports_fail { ImportState::Failed } else { ImportState::Done };
+        }
         disk.flushed = disk.current.clone();
     }
 
@@ -250,6 +269,7 @@ impl MemoryEngine {
     pub fn crash(&self) {
         let disk = &mut *self.0.lock();
         disk.current = disk.flushed.clone();
+        disk.imports.clear();
     }
 
     /// A separate disk with what a crash would leave now, to roll back to later.
@@ -291,6 +311,11 @@ impl MemoryEngine {
         self.0.lock().full = failing;
     }
 
+    /// Makes imports fail at their end, or work again.
+    pub fn fail_imports(&self, failing: bool) {
+        self.0.lock().imports_fail = failing;
+    }
+
     /// Makes it ask for a pause in writing, or for none.
     pub fn clog(&self, is_clogged: bool) {
         self.0.lock().is_clogged = is_clogged;
@@ -328,6 +353,25 @@ impl Engine for MemoryEngine {
         Ok(())
     }
 
+    fn import(&mut self, number: u64, step: Import) {
+        let imports = &mut self.0.lock().imports;
+        match (step, imports.get_mut(&number)) {
+            (Import::Begin(range), _) => {
+                imports.insert(
+                    number,
+                    MemoryImport { range, chunks: Vec::new(), state: ImportState::TakesRows },
+                );
+            }
+            (Import::Rows(chunk), Some(import)) => import.chunks.push(chunk),
+            (Import::End, Some(import)) => import.state = ImportState::Busy,
+            _ => drop(imports.remove(&number)),
+        }
+    }
+
+    fn import_state(&self, number: u64) -> ImportState {
+        self.0.lock().imports.get(&number).map_or(ImportState::Failed, |import| import.state)
+    }
+
     fn is_behind(&self) -> bool {
         self.is_full()
     }
@@ -361,6 +405,10 @@ impl Engine for MemoryEngine {
     }
 
     fn size(&self, range: HashRange) -> u64 {
-        self.0.lock().current.sizes.range(range.first..=range.last).map(|(_, bytes)| bytes).sum()
+        let disk = self.0.lock();
+        let chunks = disk.imports.values().filter(|it| it.range.overlaps(range)).flat_map(|it| &it.chunks);
+        let rows = chunks.flat_map(|chunk| Rows::of(chunk).unwrap_or_default());
+        let arriving = rows.map(|row| (row.key.len() + row.value.map_or(0, <[u8]>::len)) as u64);
+        disk.current.sizes.range(range.first..=range.last).map(|(_, bytes)| *bytes).chain(arriving).sum()
     }
 }

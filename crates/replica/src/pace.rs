@@ -1,10 +1,11 @@
-//! How fast this node takes in new copies, and how fast a group may write while one is made.
+//! How fast this node sends and takes in new copies, and how fast a group may write while one is made.
 //!
-//! A snapshot costs its receiver's thread as much as the same bytes in commits, and that thread has just
-//! inherited a dead store's work. So copies that no quorum counts on get what the thread can spare. The least pace
-//! is a fixed share of the greatest, so a repair ends in bounded time under any load.
+//! Copying takes cores, links and disks at both ends, from nodes that may just have inherited a dead store's work. So copies
+//! that no quorum counts on get what events leave: the pace falls fast while those wait, and rises slowly while they do not.
+//! The least pace is a fixed share of the greatest, so a repair ends in bounded time under any load. A copy that
+//! its group needs is not held back, and its bytes count against the others'.
 //!
-//! The group's log is kept for the copy meanwhile, up to a limit. As that nears, the copy stops sparing its thread,
+//! The group's log is kept for the copy meanwhile, up to a limit. As that nears, the copy stops sparing events,
 //! and only if that does not help are the group's writers slowed.
 
 use tidewell_model::Millis;
@@ -12,28 +13,45 @@ use tidewell_model::Millis;
 use crate::Config;
 use crate::window::Window;
 
-/// The pace falls evenly between these thousandths of the thread's time.
-const AT_LEISURE: u64 = 300;
-const UNDER_STRAIN: u64 = 600;
+/// Work that waits this long in a node's queues is about to miss its limits.
+const HARMFUL_DELAY: Millis = 25;
+/// Thousandths of the greatest pace.
+const LEAST_SHARE: u64 = 60;
+const FIRST_SHARE: u64 = 250;
+const HURRIED_SHARE: u64 = 500;
+/// Harm takes all of the share in about this time, and calm gives all of it back in that.
+const FALLS_WITHIN: Millis = 300;
+const RISES_WITHIN: Millis = 4_000;
 /// Shares of the log that may be kept.
-pub(crate) const HURRY_AT_PERCENT: u64 = 33;
+pub(crate) const HURRY_AT_PERCENT: u64 = 18;
 pub(crate) const BRAKE_AT_PERCENT: u64 = 50;
 
 #[derive(Default)]
 pub(crate) struct Pace {
-    pub busy_permille: u16,
+    /// How long work has lately waited on this node.
+    pub delay: Millis,
+    /// In millionths.
+    share: u64,
     budget_bytes: i64,
     hurries_for: Millis,
+    /// Since anything was copied.
+    unused_for: Millis,
 }
 
 impl Pace {
     pub fn tick(&mut self, config: &Config, elapsed: Millis) {
-        let (least, most) = (config.snapshot_bytes_per_s as u64 / 2, config.snapshot_bytes_per_s as u64 * 2);
         self.hurries_for = self.hurries_for.saturating_sub(elapsed);
-        let busy = if self.hurries_for > 0 { 0 } else { self.busy_permille };
-        let slack = UNDER_STRAIN - u64::from(busy).clamp(AT_LEISURE, UNDER_STRAIN);
-        let bytes_per_s = least + (most - least) * slack / (UNDER_STRAIN - AT_LEISURE);
-        let earned_in = |span: Millis| (bytes_per_s * span / 1000) as i64;
+        self.unused_for += elapsed;
+        let share = match self.delay >= HARMFUL_DELAY {
+            true => self.share - self.share * elapsed.min(FALLS_WITHIN) / FALLS_WITHIN,
+            false => self.share + 1_000_000 * elapsed / RISES_WITHIN,
+        };
+        // A calm without copying does not show how much of it events can bear.
+        let most = if self.unused_for > config.stall_ms() { FIRST_SHARE } else { 1_000 };
+        self.share = share.clamp(1_000 * LEAST_SHARE, 1_000 * most);
+        let permille = (self.share / 1_000).max(if self.hurries_for > 0 { HURRIED_SHARE } else { 0 });
+        let bytes_per_s = 2 * config.snapshot_bytes_per_s as u64 * permille / 1_000;
+        let earned_in = |span: Millis| (bytes_per_s * span).div_ceil(1000) as i64;
         // A longer rest would look like a stall.
         let budget = self.budget_bytes.max(-earned_in(config.election_ms));
         self.budget_bytes =
@@ -49,7 +67,7 @@ impl Pace {
     }
 
     pub fn spend(&mut self, bytes: usize) {
-        self.budget_bytes -= bytes as i64;
+        (self.budget_bytes, self.unused_for) = (self.budget_bytes - bytes as i64, 0);
     }
 }
 

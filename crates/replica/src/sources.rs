@@ -13,6 +13,7 @@ use tidewell_model::{Millis, NodeId, ShardId};
 use crate::command::{Row, RowWriter, Territory};
 use crate::context::Context;
 use crate::layout::Record;
+use crate::pace::Pace;
 use crate::wire::{Chunk, Cursor, Message, Pull};
 
 /// Each holds a view open, which keeps the engine from dropping overwritten rows.
@@ -64,6 +65,8 @@ struct Transfer {
     state: Option<Arc<State>>,
     wanted: Option<Pull>,
     asked_at: Millis,
+    /// It waits neither for other transfers nor for the [`Pace`].
+    is_needed: bool,
     /// The number of its last chunk among all that were sent. A new one starts behind them all.
     turn: u64,
 }
@@ -80,16 +83,17 @@ pub(crate) struct Sources {
 }
 
 impl Sources {
-    pub fn on_pull(&mut self, node: NodeId, group: ShardId, pull: Pull, now: Millis) {
+    pub fn on_pull(&mut self, node: NodeId, group: ShardId, pull: Pull, is_needed: bool, now: Millis) {
         let to = Recipient { node, group, nonce: pull.nonce };
         self.end_where(|it| (it.to.node, it.to.group) == (node, group) && it.to != to);
         match self.transfers.iter_mut().find(|transfer| transfer.to == to) {
-            Some(known) => (known.wanted, known.asked_at) = (Some(pull), now),
+            Some(known) => (known.wanted, known.asked_at, known.is_needed) = (Some(pull), now, is_needed),
             None => self.transfers.push(Transfer {
                 to,
                 state: None,
                 wanted: Some(pull),
                 asked_at: now,
+                is_needed,
                 turn: self.chunks_sent,
             }),
         }
@@ -116,20 +120,21 @@ impl Sources {
         self.end_where(|transfer| context.now - transfer.asked_at >= context.config.stall_ms());
     }
 
-    fn next_to_serve(&self) -> Option<usize> {
-        let waiting =
-            self.transfers.iter().take(MAX_SENDING).enumerate().filter(|(_, it)| it.wanted.is_some());
+    fn next_to_serve(&self, pace: &Pace) -> Option<usize> {
+        let needed = self.transfers.iter().enumerate().filter(|(_, it)| it.is_needed).take(MAX_SENDING);
+        let others = self.transfers.iter().enumerate().take(MAX_SENDING).filter(|_| pace.has_room());
+        let waiting = needed.chain(others).filter(|(_, it)| it.wanted.is_some());
         let next = waiting.min_by_key(|(_, transfer)| transfer.turn).map(|(at, _)| at);
         next.filter(|_| self.budget_bytes > 0 && !self.is_reading)
     }
 
-    pub fn has_work(&self) -> bool {
-        self.next_to_serve().is_some() || !self.jobs.is_empty()
+    pub fn has_work(&self, pace: &Pace) -> bool {
+        self.next_to_serve(pace).is_some() || !self.jobs.is_empty()
     }
 
     /// Begins to answer one request. `open` gives a group's state as the engine holds it now.
     pub fn serve<T>(&mut self, context: &mut Context<T>, open: impl FnOnce(ShardId) -> Option<State>) {
-        let Some(at) = self.next_to_serve() else { return };
+        let Some(at) = self.next_to_serve(&context.pace) else { return };
         let Transfer { to, state, wanted, turn, .. } = &mut self.transfers[at];
         let (to, Some(pull)) = (*to, wanted.take()) else { return };
         if state.is_none() && pull.from == Cursor::default() {
@@ -155,6 +160,7 @@ impl Sources {
         // A slow read is asked for again meanwhile.
         transfer.wanted.take_if(|wanted| *wanted == chunk.pull);
         self.budget_bytes -= bytes_read as i64;
+        context.pace.spend(bytes_read);
         context.peers.send(read.to.node, read.to.group, &Message::Chunk(chunk));
         Ok(())
     }
@@ -172,7 +178,7 @@ fn read_chunk(
     max_bytes: usize,
 ) -> Result<(Chunk, usize), ReadError> {
     let territory = Territory::of(group, record.layout.range);
-    let mut writer = RowWriter::with_capacity(0);
+    let mut writer = RowWriter::with_capacity(if pull.rehearsal { 0 } else { max_bytes + max_bytes / 8 });
     let (mut bytes, mut next) = (0, None);
     for (number, table) in (0..).zip(territory.tables(periods.iter().copied())).skip(pull.from.table as usize)
     {
@@ -208,9 +214,9 @@ mod tests {
         let pull =
             |nonce| Pull { nonce, from: Cursor::default(), rehearsal: false, window: Default::default() };
         let mut sources = Sources { budget_bytes: 1, ..Sources::default() };
-        sources.on_pull(NodeId(1), 1, pull(1), 0);
+        sources.on_pull(NodeId(1), 1, pull(1), true, 0);
         (sources.chunks_sent, sources.transfers[0].turn) = (1, 1);
-        sources.on_pull(NodeId(2), 2, pull(2), 0);
-        assert_eq!(sources.next_to_serve(), Some(0));
+        sources.on_pull(NodeId(2), 2, pull(2), true, 0);
+        assert_eq!(sources.next_to_serve(&Pace::default()), Some(0));
     }
 }

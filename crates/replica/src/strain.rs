@@ -13,6 +13,8 @@ pub(crate) struct Strain {
     progress: u64,
     /// When it last had room, or got on with its work.
     moved_at: Millis,
+    /// When leaders could last take new work.
+    open_at: Millis,
 }
 
 impl Strain {
@@ -23,6 +25,9 @@ impl Strain {
         if std::mem::replace(&mut self.progress, progress) != progress || !(before.0 && self.is_full) {
             self.moved_at = now;
         }
+        if !engine.is_behind() || self.open_at == 0 {
+            self.open_at = now;
+        }
         if self.is_full {
             self.full_at = now;
         }
@@ -31,6 +36,10 @@ impl Strain {
 
     pub fn was_full_within(&self, span: Millis, now: Millis) -> bool {
         now < self.full_at + span
+    }
+
+    pub fn is_behind_for(&self, span: Millis, now: Millis) -> bool {
+        self.open_at > 0 && now > self.open_at + span
     }
 
     /// Whether it has been full for so long, and has worked off nothing meanwhile.

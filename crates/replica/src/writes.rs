@@ -8,6 +8,7 @@ use tidewell_model::storage::{Table, View};
 use tidewell_model::{HashMap, Millis, ShardId, SpaceHash, mark};
 
 use crate::command::{Row, RowWriter, Rows, Territory};
+use crate::imports::Imports;
 use crate::layout::{Position, Record, encode_stored};
 use crate::marker::{BatchId, STAMP, Stamper};
 use crate::packed::{Parts, unpack, unpacked_bytes};
@@ -104,6 +105,7 @@ impl Staged {
 #[derive(Default)]
 pub(crate) struct EngineQueue {
     staged: Vec<Staged>,
+    pub imports: Imports,
     /// A staged row can always be read, so these are older than all staged rows of their keys.
     to_wait: NewDeltas,
     writes: u64,
@@ -188,11 +190,20 @@ impl EngineQueue {
         self.staged.push(Staged::Clear(territory));
     }
 
+    /// It ends the group's import, which only ever runs under one record.
     pub fn record(&mut self, group: ShardId, record: &Record) {
+        self.imports.forget(group);
         self.staged.push(Staged::Record(group, encode_stored(record)));
     }
 
     pub fn write_to(&mut self, engine: &mut impl Engine, now: Millis) -> Result<(), WriteError> {
+        self.imports.before_batch(engine);
+        self.write_batch(engine, now)?;
+        self.imports.after_batch(engine);
+        Ok(())
+    }
+
+    fn write_batch(&mut self, engine: &mut impl Engine, now: Millis) -> Result<(), WriteError> {
         if self.staged.is_empty() {
             return Ok(());
         }
@@ -262,7 +273,7 @@ impl EngineQueue {
     }
 }
 
-fn row_write(row @ Row { table, key, value }: Row<'_>) -> EngineWrite<'_> {
+pub(crate) fn row_write(row @ Row { table, key, value }: Row<'_>) -> EngineWrite<'_> {
     match (row.expired_period(), value) {
         (Some(period), end) => EngineWrite::Expire { period, start: key, end },
         (None, Some(value)) => EngineWrite::Put { table, key, value },

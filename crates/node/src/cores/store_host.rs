@@ -159,6 +159,7 @@ impl<E: Engine> StoreHost<E> {
 
     /// Several times a second. `own_delay` is as a lane's.
     pub fn note_vitals(&mut self, own_delay: Millis, lanes: &[Vitals]) {
+        self.replicas.set_delay(lanes.iter().map(|it| it.delay + it.queue_wait).fold(own_delay, Millis::max));
         // Until then it is slow because it replays its log.
         if self.steering.has_rejoined {
             self.succession.health.observe(self.millis(), own_delay, lanes);

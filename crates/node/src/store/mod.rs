@@ -171,7 +171,6 @@ impl Driver {
     fn run(mut self) -> anyhow::Result<()> {
         time_slice::shorten();
         let (mut batch, mut readings_at, mut patience) = (Vec::new(), 0, TICK);
-        let (mut measured_since, mut busy) = (self.clock.elapsed(), Duration::ZERO);
         let (mut vitals_at, mut delay) = (Duration::ZERO, Duration::ZERO);
         let mut stalled_at = None;
         loop {
@@ -186,7 +185,6 @@ impl Driver {
             self.carry_out_work()?;
             let ended = self.clock.elapsed();
             patience = self.host.patience(ended);
-            busy += ended - woke;
             delay = delay.max(overdue + ended - woke);
             if let Some(since) = stalled_at {
                 *self.inbox.time_stalled.lock() += ended - since;
@@ -204,12 +202,10 @@ impl Driver {
             let now = ended.as_millis() as Millis;
             if self.has_map && now >= readings_at {
                 readings_at = now + READINGS_INTERVAL;
-                self.host.replicas().set_busy((1e3 * busy.div_duration_f32(ended - measured_since)) as u16);
                 let awaits_reads = self.host.replicas().engine_mut().awaits_reads();
                 self.host
                     .replicas()
                     .set_stalled(awaits_reads || self.switchboard.parts().duty.lanes.is_stuck());
-                (measured_since, busy) = (ended, Duration::ZERO);
                 self.host.replicas().engine_mut().retire_buffers()?;
                 if self.measure_room() == Some(0) {
                     patience = Duration::ZERO;

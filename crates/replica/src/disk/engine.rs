@@ -13,6 +13,7 @@ use tidewell_model::ShardId;
 use tidewell_model::storage::{HashRange, Period, ReadError, Scan, Table, View};
 
 use super::buffer::{Buffer, Moment, Pool, Times};
+use super::importer::Importer;
 use super::layers::{Below, DiskSnapshot, Layer};
 use super::reclaim::{self, Reclaimer};
 use super::rocks::{Rocks, RocksSnapshot, Shrinkage};
@@ -22,7 +23,7 @@ use super::worker::{Worker, giving_way};
 use super::write_back::{self, Job, Written};
 use super::{DataFolder, OpenError};
 use crate::waiting::{WAITING, Waiting};
-use crate::{Engine, EngineWrite, WriteError};
+use crate::{Engine, EngineWrite, Import, ImportState, WriteError};
 
 // Both work in bursts of seconds, which requests should not wait behind. Neither may starve on a busy machine.
 const COMPACTION_NICENESS: i32 = 10;
@@ -33,6 +34,8 @@ const SHARE_WITHOUT_RESTS: f64 = 0.24;
 const LEAST_SHARE: f64 = 0.42;
 const SHARE_WHEN_BEHIND: f64 = 0.9;
 const SHARE_WHEN_FULL: f64 = 0.95;
+/// Write-back may then wait for long, so followers leave some memory to the leaders.
+const SHARE_WHEN_FULL_IN_BACKLOG: f64 = 0.75;
 /// How near its end the newest buffer is when it is ready to be flushed.
 const FILL_FOR_FLUSH: f64 = 0.96;
 /// A read may ask them all. Only flushes make a third.
@@ -54,6 +57,7 @@ pub struct DiskEngine {
     now: Arc<Moment>,
     /// The newest buffer's earlier moments that snapshots may be of, oldest first.
     shown: VecDeque<Arc<Moment>>,
+    importer: Importer,
     write_back: Worker<Job>,
     written: Receiver<Written>,
     /// Dropping a buffer takes milliseconds.
@@ -97,6 +101,7 @@ impl DiskEngine {
             throttle: Throttle::default(),
             now: Arc::default(),
             shown: VecDeque::new(),
+            importer: giving_way(WRITE_BACK_NICENESS, || Importer::start(&rocks))?,
             write_back,
             written,
             sweeper: Worker::start("state-sweep", drop)?,
@@ -169,7 +174,13 @@ impl DiskEngine {
 
     fn start_buffer(&mut self) {
         self.write_back.give(Job::Write(self.newest().clone()));
-        self.buffers.insert(0, (Arc::new(self.newest().next(&self.pool)), 0));
+        // An import's rows pass through no buffer, so shortcuts in its range would miss them.
+        let next = match self.importer.awaiting_buffer.is_empty() {
+            true => self.newest().next(&self.pool),
+            false => Buffer::new(self.newest().lanes(), &self.pool),
+        };
+        self.importer.awaiting_buffer.drain(..).for_each(|done| self.write_back.give(Job::Flush(done)));
+        self.buffers.insert(0, (Arc::new(next), 0));
         self.top = Layer::new(self.newest().clone(), Below::Layer(self.top.clone()));
         (self.now, self.shown) = Default::default();
         self.pace_write_back();
@@ -291,6 +302,14 @@ impl Engine for DiskEngine {
         Ok(())
     }
 
+    fn import(&mut self, number: u64, step: Import) {
+        self.importer.take(number, step);
+    }
+
+    fn import_state(&self, number: u64) -> ImportState {
+        self.importer.state(number)
+    }
+
     fn is_behind(&self) -> bool {
         self.is_beyond(SHARE_WHEN_BEHIND) || self.rocks.is_crowded() || self.pause() > LEADERS_GRACE
     }
@@ -308,7 +327,8 @@ impl Engine for DiskEngine {
     }
 
     fn is_full(&self) -> bool {
-        self.is_beyond(SHARE_WHEN_FULL) || self.pause() > FOLLOWERS_GRACE
+        let share = if self.rocks.backlog().is_some() { SHARE_WHEN_FULL_IN_BACKLOG } else { SHARE_WHEN_FULL };
+        self.is_beyond(share) || self.pause() > FOLLOWERS_GRACE
     }
 
     fn is_brimming(&self) -> bool {
@@ -343,7 +363,7 @@ impl Engine for DiskEngine {
     }
 
     fn size(&self, range: HashRange) -> u64 {
-        self.rocks.size(range)
+        self.rocks.size(range) + self.importer.bytes_in(range)
     }
 }
 

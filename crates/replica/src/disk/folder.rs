@@ -34,7 +34,7 @@ const REFETCHING: &str = "REFETCHING";
 /// Beside such a state, once it has turned out to be sound and needed. The next start moves it back.
 const NEEDED: &str = "NEEDED";
 const LACKS_ROWS: &str = "it lacks rows that an earlier one has";
-const LINKS_PREFIX: &str = "scrub-links-";
+const TEMPORARY_PREFIX: &str = "scrub-links-";
 const ASIDE_PREFIX: &str = "corrupt-";
 const ASIDE_KEPT: usize = 3;
 
@@ -202,16 +202,18 @@ impl DataFolder {
         self.handle.sync_all().map(|()| true)
     }
 
-    /// For links to the files that the scrub reads.
-    pub(super) fn new_links(&self) -> io::Result<TempDir> {
-        TempDir::with_prefix_in(LINKS_PREFIX, &self.path)
+    /// For links to the files that the scrub reads, and for the files of an import. Earlier releases remove it too.
+    pub(super) fn new_temporary(&self) -> io::Result<TempDir> {
+        TempDir::with_prefix_in(TEMPORARY_PREFIX, &self.path)
     }
 
     /// Those of an earlier process.
-    pub(super) fn remove_links(&self) -> io::Result<()> {
+    pub(super) fn remove_temporaries(&self) -> io::Result<()> {
         for entry in fs::read_dir(&self.path)? {
             let entry = entry?;
-            if entry.file_name().to_string_lossy().starts_with(LINKS_PREFIX) && entry.file_type()?.is_dir() {
+            if entry.file_name().to_string_lossy().starts_with(TEMPORARY_PREFIX)
+                && entry.file_type()?.is_dir()
+            {
                 fs::remove_dir_all(entry.path())?;
             }
         }

@@ -47,6 +47,8 @@ struct Shared {
     time_left: AtomicU64,
     /// Compaction has a backlog.
     is_behind: AtomicBool,
+    /// An import waits for compaction to end.
+    is_awaited: AtomicBool,
     stints: AtomicU64,
     plan: Mutex<Plan>,
 }
@@ -116,6 +118,16 @@ impl Leisure {
     /// While it is, compaction neither rests nor gives way.
     pub fn set_behind(&self, is_behind: bool) {
         self.0.is_behind.store(is_behind, Relaxed);
+    }
+
+    /// While it is, compaction does not rest.
+    pub fn set_awaited(&self, is_awaited: bool) {
+        self.0.is_awaited.store(is_awaited, Relaxed);
+    }
+
+    /// For any work but a write-back.
+    pub fn start_job(&self) -> Stints {
+        self.start(None)
     }
 
     /// How many there have been.
@@ -213,7 +225,11 @@ impl Stints {
         let rest = plan.charge(now, cost);
         self.leisure.0.stints.fetch_add(1, Relaxed);
         let Some(work) = &mut self.write_back else {
-            return if self.has_time() { rest } else { Duration::ZERO };
+            return if self.has_time() && !self.leisure.0.is_awaited.load(Relaxed) {
+                rest
+            } else {
+                Duration::ZERO
+            };
         };
         work.spent += cost;
         // A flush may end a buffer that is far from full.

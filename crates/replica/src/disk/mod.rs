@@ -13,6 +13,7 @@ mod folder;
 mod full;
 mod give_up;
 mod identity;
+mod importer;
 mod label;
 mod layers;
 mod leisure;

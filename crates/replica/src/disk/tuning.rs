@@ -12,6 +12,7 @@ use super::rocks::families;
 const MIB: usize = 1 << 20;
 /// A later RocksDB may default to one that the release before cannot read.
 const FILE_FORMAT: i32 = 7;
+pub const LAST_LEVEL: i32 = 6;
 pub const LARGEST_BUFFER_BYTES: usize = 256 * MIB;
 
 /// How the engine's memory is shared out.
@@ -133,10 +134,7 @@ pub fn set_manifest_renewal(db: &DB, is_on: bool) {
 }
 
 pub fn database(budget: &Budget, create: bool) -> Options {
-    let mut blocks = blocks();
-    // Indexes and filters grow with the data, so they are cached in small parts, within the budget.
-    blocks.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
-    blocks.set_partition_filters(true);
+    let mut blocks = blocks_of_lower_levels();
     blocks.set_block_cache(&Cache::new_hyper_clock_cache(budget.cache_bytes, 0));
     blocks.set_cache_index_and_filter_blocks(true);
     blocks.set_pin_l0_filter_and_index_blocks_in_cache(true);
@@ -166,6 +164,23 @@ pub fn new_file() -> Options {
     options.set_prefix_extractor(families());
     options.set_compression_type(Uncompressed);
     options
+}
+
+/// For a file that goes straight to the last level.
+pub fn imported_file() -> Options {
+    let mut options = new_file();
+    options.set_block_based_table_factory(&blocks_of_lower_levels());
+    options.set_compression_type(Lz4);
+    options.set_bytes_per_sync(MIB as u64);
+    options
+}
+
+/// Indexes and filters grow with the data, so they are cached in small parts, within the budget.
+fn blocks_of_lower_levels() -> BlockBasedOptions {
+    let mut blocks = blocks();
+    blocks.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    blocks.set_partition_filters(true);
+    blocks
 }
 
 fn blocks() -> BlockBasedOptions {

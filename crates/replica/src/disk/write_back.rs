@@ -69,6 +69,8 @@ impl WriteBack {
         // The probe goes with the last row, since it keeps the files that compactions replace.
         let is_needed = move |write: &EngineWrite<'_>| match *write {
             EngineWrite::Delete { table: Table::Queues, key } => queues(key),
+            // A tombstone would keep a new copy's files out of the last level.
+            EngineWrite::DeleteRange { table, start, end } => self.rocks.may_have_rows(table, start, end),
             _ => true,
         };
         self.rocks.admit(buffer.periods().into_iter());

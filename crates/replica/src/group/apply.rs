@@ -20,7 +20,11 @@ impl<T> Group<T> {
     pub(super) fn apply(&mut self, context: &mut Context<T>) -> bool {
         let applied_before = self.record.applied;
         let mut bytes = 0;
-        while bytes < APPLY_BYTES && self.can_apply(context) {
+        // An engine that slows its writes makes leaders wait for all that a follower has put in at once.
+        let is_strained = self.leadership.is_none()
+            && context.strain.was_full_within(context.config.election_ms, context.now);
+        let most_bytes = if is_strained { APPLY_BYTES / 32 } else { APPLY_BYTES };
+        while bytes < most_bytes && self.can_apply(context) {
             let next = self.log().cached_after(self.record.applied.index).next();
             let entry = next.expect("unapplied entries are in memory").clone();
             bytes += entry.unpacked_bytes();
@@ -51,7 +55,8 @@ impl<T> Group<T> {
     pub(super) fn has_room_to_apply(&self, context: &Context<T>) -> bool {
         match self.leadership {
             _ if self.id == CONTROL_GROUP => true,
-            Some(_) => !context.strain.is_brimming,
+            // A handover waits for its last entries, and no more follow those.
+            Some(ref leadership) => !context.strain.is_brimming || leadership.handover.is_some(),
             None => !context.strain.is_full,
         }
     }

@@ -40,6 +40,7 @@ impl<T> Group<T> {
             drop_at: 0,
             alarm_at: 0,
             proved_source: None,
+            has_import_failed: false,
             is_reading_entries: false,
             dirty: false,
         }

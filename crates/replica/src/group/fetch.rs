@@ -67,6 +67,16 @@ impl<T> Group<T> {
         self.claim().is_some() && (self.is_spared || !self.record.layout.is_voter(context.me()))
     }
 
+    /// A group with one copy goes first.
+    pub(super) fn is_paced(&self, context: &Context<T>) -> bool {
+        self.is_learner(context) && self.record.layout.voters().count() > 1
+    }
+
+    /// Whether a quorum counts on that copy, or the group has no other but this one.
+    pub fn needs_copy(&self, node: NodeId) -> bool {
+        self.record.layout.is_voter(node) || self.record.layout.voters().count() == 1
+    }
+
     /// The goal is from before the snapshot, so a learner asks how far the log has got since.
     pub(super) fn fetch_after_snapshot(&mut self, context: &mut Context<T>, goal: Goal) {
         let after = self.raft.raft_log.committed;

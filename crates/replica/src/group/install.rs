@@ -2,7 +2,7 @@
 //!
 //! Each ends with a new record in the engine. The log follows only when that is flushed, so a crash
 //! finds either the old log, or a state that is at least as new as the log's start. A snapshot's rows
-//! go straight into the tables, under a record that calls them partial until the last has come.
+//! are [imported](Import) under a record that calls them partial until the engine has them all.
 //!
 //! Rows are deleted for three reasons only: a checked chunk of a newer state has arrived, a newer state lives on
 //! without the copy, or the group has lost the copy's history (`rollback.rs`). Always, only rows in a range that it claims.
@@ -19,6 +19,7 @@ use crate::context::{Context, Offspring};
 use crate::layout::{Contents, Layout, Position, Record, Standing};
 use crate::window::Window;
 use crate::wire::{Chunk, Cursor, Message, Pull};
+use crate::{Import, ImportState};
 
 pub(super) struct Install {
     pub source: NodeId,
@@ -26,6 +27,7 @@ pub(super) struct Install {
     pub pull: Pull,
     /// Known from the first chunk on.
     applied: Option<Position>,
+    pub is_imported: bool,
 }
 
 impl Install {
@@ -33,7 +35,7 @@ impl Install {
     pub fn new(source: NodeId, nonce: u64, own: &Record, theirs: &Record) -> Self {
         let rehearsal = own.has_state() && [own.contents, theirs.contents].contains(&Contents::Damaged);
         let pull = Pull { nonce, from: Cursor::default(), rehearsal, window: Window::default() };
-        Self { source, pull, applied: None }
+        Self { source, pull, applied: None, is_imported: false }
     }
 }
 
@@ -119,7 +121,7 @@ impl<T> Group<T> {
     /// a state that was set aside is kept until they are here.
     pub fn is_fetching_scarce_rows(&self, context: &Context<T>) -> bool {
         let Phase::Recovering(recovery) = &self.phase else { return false };
-        matches!(recovery.step, Step::Installing(..))
+        matches!(recovery.step, Step::Installing(..) | Step::Importing(..))
             && !self.record.has_state()
             && self.record.applied != Position::default()
             && self.sound_sources(context) < 2
@@ -135,7 +137,7 @@ impl<T> Group<T> {
     pub fn on_chunk(&mut self, context: &mut Context<T>, chunk: Chunk, is_taken: bool) {
         self.mark_dirty(context);
         let Some(Recovery { step: Step::Installing(goal, install), .. }) = self.recovery() else { return };
-        let (goal, source) = (*goal, install.source);
+        let (goal, source, mut is_imported) = (*goal, install.source, install.is_imported);
         if chunk.pull != install.pull {
             return;
         }
@@ -164,16 +166,21 @@ impl<T> Group<T> {
                 // Rows may take less on the disk than they were counted for in memory.
                 context.engine.want_flush();
             }
-            context.engine.rows(chunk.rows);
+            if from == Cursor::default() {
+                is_imported = chunk.next.is_some() && self.may_import(context);
+            }
+            if from == Cursor::default() && is_imported {
+                mark!("a snapshot is imported");
+                context.engine.imports.stage(self.id, Import::Begin(chunk.record.layout.range));
+                context.engine.want_flush();
+            }
+            if is_imported {
+                context.engine.imports.stage(self.id, Import::Rows(chunk.rows));
+            } else {
+                context.engine.rows(chunk.rows);
+            }
             if chunk.next.is_none() {
-                mark!("a snapshot's last chunk has come");
-                self.proved_source = None;
-                self.end_install(context);
-                return self.rewrite(
-                    context,
-                    Record { contents: Contents::Whole, ..chunk.record },
-                    Then::Fetch(goal),
-                );
+                return self.on_last_chunk(context, goal, chunk.record, is_imported);
             }
         }
         mark!("a snapshot takes more than one chunk");
@@ -185,8 +192,53 @@ impl<T> Group<T> {
         let pull = Pull { nonce, from: chunk.next.unwrap_or_default(), rehearsal, window };
         self.set_step(
             context,
-            Step::Installing(goal, Install { source, pull, applied: Some(chunk.record.applied) }),
+            Step::Installing(
+                goal,
+                Install { source, pull, applied: Some(chunk.record.applied), is_imported },
+            ),
         );
+    }
+
+    /// Writes get round a bad block, and outlast more faults of the disk.
+    fn may_import(&self, context: &Context<T>) -> bool {
+        self.id != CONTROL_GROUP && !self.has_import_failed && !context.peers.has_own_bad_file()
+    }
+
+    fn on_last_chunk(&mut self, context: &mut Context<T>, goal: Goal, theirs: Record, is_imported: bool) {
+        mark!("a snapshot's last chunk has come");
+        self.proved_source = None;
+        self.end_install(context);
+        let record = Record { contents: Contents::Whole, ..theirs };
+        if !is_imported {
+            self.has_import_failed = false;
+            return self.rewrite(context, record, Then::Fetch(goal));
+        }
+        context.engine.imports.stage(self.id, Import::End);
+        context.engine.want_flush();
+        self.set_step(context, Step::Importing(goal, record));
+    }
+
+    pub(super) fn advance_import(&mut self, context: &mut Context<T>) {
+        let Phase::Recovering(recovery) = &self.phase else { return };
+        match (&recovery.step, context.engine.imports.state(self.id)) {
+            (Step::Importing(goal, record), Some(ImportState::Done)) => {
+                self.rewrite(context, record.clone(), Then::Fetch(*goal))
+            }
+            (
+                Step::Importing(..) | Step::Installing(_, Install { is_imported: true, .. }),
+                None | Some(ImportState::Failed),
+            ) => {
+                mark!("an import fails");
+                self.has_import_failed = true;
+                self.retry_recovery(context);
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether the engine has yet to store what it was given.
+    pub(super) fn awaits_engine(&self, context: &Context<T>) -> bool {
+        context.strain.is_full || context.engine.imports.state(self.id) == Some(ImportState::Busy)
     }
 
     /// Drops the old state. False if a split must be applied first: the child may need this copy's rows.

@@ -90,6 +90,8 @@ pub(crate) struct Group<T> {
     alarm_at: Millis,
     /// Since it has lacked rows, this node's have proved readable throughout.
     proved_source: Option<NodeId>,
+    /// Its next snapshot is written like any other rows.
+    has_import_failed: bool,
     /// Another thread reads entries for one copy at a time.
     is_reading_entries: bool,
     dirty: bool,

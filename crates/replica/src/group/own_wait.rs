@@ -19,9 +19,9 @@ impl<T> Group<T> {
         let (now, patience) = (context.now, context.config.quiet_ms);
         let is_worth_waiting = match recovery.step {
             _ if context.strain.is_stuck_for(patience, now) => false,
-            Step::Rewriting(_) => true,
+            Step::Importing(..) | Step::Rewriting(_) => true,
             _ if self.awaits_room(context) => now < recovery.asked_at + patience && self.has_begun_install(),
-            _ => context.strain.is_full,
+            _ => self.awaits_engine(context),
         };
         let keepers = recovery.keepers(context.me());
         let Some(recovery) = self.recovery().filter(|_| is_worth_waiting && !keepers.is_empty()) else {
@@ -43,7 +43,7 @@ impl Recovery {
     pub(super) fn keepers(&self, me: NodeId) -> BTreeSet<NodeId> {
         let (rows, goal) = match &self.step {
             Step::Installing(goal, install) => (Some(install.source), Some(goal)),
-            Step::Fetching { goal, .. } => (None, Some(goal)),
+            Step::Importing(goal, _) | Step::Fetching { goal, .. } => (None, Some(goal)),
             Step::Rewriting(rewrite) => (None, rewrite.goal()),
             Step::Probing | Step::Finishing => (None, None),
         };

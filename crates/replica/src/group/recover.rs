@@ -87,6 +87,8 @@ impl Recovery {
 pub(super) enum Step {
     Probing,
     Installing(Goal, Install),
+    /// Waits for the engine to take in the snapshot, which this record describes.
+    Importing(Goal, Record),
     /// `after` is the last entry known to agree with the source's.
     Fetching {
         goal: Goal,
@@ -108,6 +110,7 @@ impl<T> Group<T> {
 
     pub(super) fn start_recovery(&mut self, context: &mut Context<T>) {
         self.end_install(context);
+        context.engine.imports.forget(self.id);
         // What recovery does to a log is safe only once it is complete.
         if self.is_active() {
             context.tickets.set_own(self.id, None);
@@ -268,7 +271,7 @@ impl<T> Group<T> {
         let is_blank = self.claim().is_none();
         let Some(recovery) = self.recovery() else { return };
         match recovery.step {
-            Step::Rewriting(_) | Step::Finishing => {}
+            Step::Importing(..) | Step::Rewriting(_) | Step::Finishing => {}
             _ if context.now < recovery.stalls_at.min(recovery.resend_at) => {}
             Step::Installing(..) | Step::Fetching { .. } if context.now >= recovery.stalls_at => {
                 mark!("a recovery's source has stalled");
@@ -284,6 +287,7 @@ impl<T> Group<T> {
     }
 
     pub(super) fn advance_recovery(&mut self, context: &mut Context<T>) {
+        self.advance_import(context);
         let is_synced = self.is_synced(context);
         let Some(recovery) = self.recovery() else { return };
         match &recovery.step {
@@ -294,9 +298,9 @@ impl<T> Group<T> {
             Step::Finishing if is_synced => self.finish_recovery(context),
             _ => {}
         }
-        let may_take_more = !context.strain.is_full
+        let may_take_more = !self.awaits_engine(context)
             && !self.awaits_room(context)
-            && (context.pace.has_room() || !self.is_learner(context));
+            && (context.pace.has_room() || !self.is_paced(context));
         let is_due = |recovery: &mut Recovery| {
             context.now >= recovery.resend_at && (may_take_more || matches!(recovery.step, Step::Probing))
         };
@@ -379,7 +383,7 @@ impl<T> Group<T> {
                 let leader = recovery.leader.filter(|&it| it != goal.source);
                 leader.into_iter().for_each(|leader| self.send(context, leader, Message::KeepLog(window)));
             }
-            Step::Rewriting(_) | Step::Finishing => {}
+            Step::Importing(..) | Step::Rewriting(_) | Step::Finishing => {}
         }
         if let Some(recovery) = self.recovery() {
             (recovery.asked_at, recovery.resend_at) = (context.now, context.now + wait);

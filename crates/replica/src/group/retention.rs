@@ -235,6 +235,7 @@ impl<T> Group<T> {
         if self.retention.needed_percent >= HURRY_AT_PERCENT {
             mark!("a copy is told to hurry");
             self.send(context, copy, Message::Hurry);
+            context.pace.hurry(&context.config);
         }
         if let Some(leadership) = &mut self.leadership {
             leadership.brake.on_request(&context.config, window, context.now);

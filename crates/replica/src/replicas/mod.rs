@@ -184,7 +184,7 @@ impl<E: Engine, T> Replicas<E, T> {
             }
             (Some(group), Message::Pull(pull)) => {
                 group.on_copying(context, from, 0, pull.window);
-                self.sources.on_pull(from, id, pull, context.now);
+                self.sources.on_pull(from, id, pull, group.needs_copy(from), context.now);
             }
             (Some(group), message) => group.receive(context, from, message),
             (None, Message::Probe(probe)) if !probe.is_founding => {
@@ -247,11 +247,14 @@ impl<E: Engine, T> Replicas<E, T> {
             mark!("the engine becomes full, or has room again");
             self.groups.values_mut().for_each(|group| group.mark_dirty(context));
         }
+        if context.engine.imports.observe(&self.engine) {
+            self.groups.values_mut().filter(|it| !it.is_active()).for_each(|it| it.mark_dirty(context));
+        }
     }
 
-    /// The thousandths of the time for which the driver's thread has lately been at work. New copies get the rest.
-    pub fn set_busy(&mut self, permille: u16) {
-        self.context.pace.busy_permille = permille;
+    /// How long work has lately waited in this node's queues. New copies give way while that harms events.
+    pub fn set_delay(&mut self, delay: Millis) {
+        self.context.pace.delay = delay;
     }
 
     /// Tells the other stores.
@@ -340,7 +343,7 @@ impl<E: Engine, T> Replicas<E, T> {
             || !fetches.is_empty()
             || self.context.have_tickets_changed()
             || peers.has_envelopes(*now)
-            || self.sources.has_work()
+            || self.sources.has_work(&self.context.pace)
             || self.is_engine_flush_due()
     }
 

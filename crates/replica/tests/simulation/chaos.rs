@@ -180,11 +180,14 @@ impl Chaos {
                 cluster.report(node);
                 cluster.fetch_map(other);
             }
-            100..103 => cluster.nodes[node].disk.engine.clog(cluster.rng.random()),
+            100..103 => {
+                cluster.nodes[node].disk.engine.clog(cluster.rng.random());
+                cluster.nodes[node].disk.engine.fail_imports(cluster.now.is_multiple_of(40));
+            }
             103..105 => cluster.nodes[node]
                 .core
                 .iter_mut()
-                .for_each(|core| core.set_busy(cluster.rng.random_range(0..=1_000))),
+                .for_each(|core| core.set_delay(cluster.rng.random_range(0..=1_000) / 20)),
             105..107 => self.move_to_another_machine(node),
             _ => self.reshape(node),
         }

@@ -84,10 +84,10 @@ fn a_copy_whose_engine_stands_still_is_reported_as_stuck() {
 
 #[test]
 fn a_leader_that_waits_for_a_long_compaction_keeps_its_group_and_fills_no_memory() {
-    let mut cluster = Cluster::new(1, 3, 1, tiny);
+    let mut cluster = Cluster::new(1, 3, 1, crate::serving::usual);
     let (route, rows) = (cluster.core(0).route(1), rows_on(&cluster, 0));
     assert!(cluster.begin(0, 0, true));
-    compact(&mut cluster, 0, 20_000, 100);
+    compact(&mut cluster, 0, 28_000, 100);
     assert_eq!((cluster.core(0).route(1), rows_on(&cluster, 0)), (route, rows));
     cluster.check();
     assert_eq!(cluster.history.dropped, 0);
@@ -124,4 +124,54 @@ fn a_demoted_copy_votes_again_before_it_has_caught_up_so_that_another_may_fail()
     cluster.write_everywhere();
     cluster.start(1);
     cluster.check();
+}
+
+#[test]
+fn a_snapshot_that_cannot_be_imported_is_written_row_by_row() {
+    let mut cluster = with_half_a_new_copy();
+    cluster.nodes[3].disk.engine.fail_imports(true);
+    cluster.await_that("the copy", |cluster| copy_on(cluster, 3).caught_up);
+    cluster.check();
+}
+
+#[test]
+fn an_import_outlasts_a_crash_of_either_end_or_a_split_at_any_step() {
+    for (moment, trouble) in itertools::iproduct!(0..40, ["crash", "dead source", "split", "removal"]) {
+        let mut cluster = Cluster::new(moment, 4, 1, tiny);
+        cluster.weather.max_sync_ms = 10;
+        (0..10).for_each(|_| cluster.write_everywhere());
+        cluster.core(0).add_copy(1, id(3)).unwrap();
+        cluster.await_that("the first rows", |cluster| rows_on(cluster, 3) > 0);
+        cluster.run(moment * STEP_MS);
+        match trouble {
+            "crash" => cluster.restart(3),
+            "dead source" => (0..3).for_each(|node| cluster.restart(node)),
+            "split" => {
+                cluster.await_that("the split", |it| it.core(0).split(1, u64::MAX / 2, 2).is_ok());
+            }
+            _ => _ = cluster.await_that("the removal", |it| it.core(0).remove_copy(1, id(3)).is_ok()),
+        }
+        cluster.run(30_000);
+        cluster.check();
+        assert_eq!(rows_on(&cluster, 3) == 0, trouble == "removal", "{trouble} at {moment}");
+    }
+}
+
+#[test]
+fn a_leader_that_has_taken_no_work_for_half_a_minute_hands_over_even_if_its_disk_is_busy() {
+    let mut cluster = Cluster::new(1, 3, 1, crate::serving::usual);
+    compact(&mut cluster, 0, 32_000, 100);
+    assert!(cluster.leader(1).is_some_and(|leader| leader != 0));
+}
+
+#[test]
+fn a_leader_that_stops_while_its_engine_is_full_hands_over_with_writes_under_way() {
+    let mut cluster = Cluster::new(1, 3, 1, crate::serving::usual);
+    assert!(cluster.begin(0, 0, true));
+    cluster.nodes[0].disk.engine.clog(true);
+    cluster.run(500);
+    cluster.core(0).hand_over_all();
+    cluster.run(500);
+    assert!(cluster.leader(1).is_some_and(|leader| leader != 0));
+    assert_eq!(cluster.history.dropped, 0);
 }

@@ -20,28 +20,35 @@ fn fill(cluster: &mut Cluster) {
     (0..100).for_each(|_| cluster.write_everywhere());
 }
 
-fn add_fourth_copy(cluster: &mut Cluster, busy_permille: u16) {
-    cluster.core(3).set_busy(busy_permille);
+fn add_fourth_copy(cluster: &mut Cluster, delay: Millis) {
+    cluster.core(3).set_delay(delay);
     let leader = cluster.leader(1).unwrap();
     cluster.core(leader).add_copy(1, id(3)).unwrap();
 }
 
 #[test]
-fn a_busy_store_takes_a_new_copy_at_half_the_speed_and_a_voters_at_all_of_it() {
-    let [idle, busy] = [0, 1_000].map(|busy_permille| {
-        let mut cluster = Cluster::new(1, 4, 1, slow_snapshots);
+fn a_new_copy_gives_way_to_events_at_either_end_and_a_voter_does_not() {
+    let time_a_copy = |is_new: bool, waiting: &[usize]| {
+        let mut cluster = Cluster::new(1, 4, 1, |config| {
+            slow_snapshots(config);
+            (config.snapshot_bytes_per_s, config.demote_ms) = (10_000, 3_600_000);
+        });
         fill(&mut cluster);
-        add_fourth_copy(&mut cluster, busy_permille);
-        cluster.await_that("the copy", |cluster| cluster.status(3, 1).is_some_and(|it| it.has_state))
-    });
-    assert!((3 * idle / 2..5 * idle / 2).contains(&busy), "{idle} and {busy} ms");
-
-    let mut cluster = Cluster::new(1, 3, 1, slow_snapshots);
-    fill(&mut cluster);
-    cluster.restart_with(2, Disk::default());
-    cluster.core(2).set_busy(1_000);
-    let voter = cluster.await_that("the copy", |cluster| cluster.status(2, 1).is_some_and(|it| it.has_state));
-    assert!(voter < 3 * idle / 2, "{idle} and {voter} ms");
+        let node = if is_new { 3 } else { 2 };
+        if is_new {
+            add_fourth_copy(&mut cluster, 0);
+        } else {
+            cluster.restart_with(node, Disk::default());
+        }
+        waiting.iter().for_each(|&node| cluster.core(node).set_delay(100));
+        cluster.await_that("the copy", |cluster| cluster.status(node, 1).is_some_and(|it| it.has_state))
+    };
+    let calm = time_a_copy(true, &[]);
+    for waiting in [&[3][..], &[0, 1, 2]] {
+        let took = time_a_copy(true, waiting);
+        assert!((3 * calm..9 * calm).contains(&took), "{calm} and {took} ms");
+    }
+    assert!(time_a_copy(false, &[0, 1, 2]) < 3 * calm / 2);
 }
 
 /// The leader's appends would bring all that was written during the snapshot in one burst.

@@ -171,7 +171,7 @@ fn replay_alone(folder: &DataFolder, file: FileId, may_end_in_zeros: bool) -> Re
     let link = |links: tempfile::TempDir| {
         symlink(file.build_file_path(folder.log_path()), file.build_file_path(links.path())).map(|()| links)
     };
-    let links = folder.new_links().and_then(link).map_err(|error| Unread::Hindered(error.to_string()))?;
+    let links = folder.new_temporary().and_then(link).map_err(|error| Unread::Hindered(error.to_string()))?;
     let config = Config {
         dir: links.path().to_string_lossy().into(),
         recovery_mode: RecoveryMode::AbsoluteConsistency,

@@ -42,7 +42,7 @@ impl Frozen {
 impl Links {
     pub fn make(data: &DataFolder) -> Result<Self, String> {
         let unlinked = |error: io::Error| format!("cannot link the state's files: {error}");
-        let (state, folder) = (data.state_path(), data.new_links().map_err(unlinked)?);
+        let (state, folder) = (data.state_path(), data.new_temporary().map_err(unlinked)?);
         let copy = |name: &str| {
             let bytes = page_cache::bytes_on_disk(&state.join(name));
             let bytes = bytes.map_err(|error| format!("IO error: While pread {name}: {error}"))?;

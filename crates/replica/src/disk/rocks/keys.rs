@@ -18,7 +18,7 @@ pub const NO_ROW: &[u8] = &[RECORDS];
 
 const FAMILIES: &str = "tidewell.families.1";
 
-type StoredKey = SmallVec<[u8; 96]>;
+pub type StoredKey = SmallVec<[u8; 96]>;
 
 pub fn stored_key(section: u8, key: &[u8]) -> StoredKey {
     let mut stored = StoredKey::from_slice(&[section]);

@@ -1,12 +1,15 @@
 //! RocksDB, as a keeper of sorted files. No row goes through its write-ahead log or its memtables.
 
 mod bad_files;
+mod cuts;
 mod emptied;
+mod file_calls;
 #[cfg(test)]
 mod filter_tests;
 mod frozen;
 mod gauge;
 mod headroom;
+mod ingest;
 mod keys;
 mod last_records;
 mod listener;
@@ -15,6 +18,7 @@ mod new_file;
 mod opening;
 mod periods;
 mod rewrite;
+mod run_writer;
 mod scrub;
 #[cfg(test)]
 mod tests;
@@ -44,6 +48,7 @@ use self::new_file::{is_empty_range, read_into_page_cache, write_file};
 use self::opening::open_error;
 pub use self::opening::{check_at_start, is_sound};
 pub use self::rewrite::room_to_rewrite;
+pub use self::run_writer::RunWriter;
 pub use self::scrub::{Rereader, read_records};
 use super::blame::{blames_the_disk, outlasting, patiently};
 use super::leisure::Leisure;
@@ -74,6 +79,7 @@ pub struct Rocks {
     periods: Mutex<BTreeSet<Period>>,
     bad_files: Arc<BadFileList>,
     headroom: headroom::Headroom,
+    expected: ingest::Expected,
     /// The last write failed at a bad block, as RocksDB looked for the level to put its file in.
     is_obstructed: AtomicBool,
     /// The present write has failed for a read, and is being repeated.
@@ -94,12 +100,13 @@ impl Rocks {
     }
 
     fn open_with(folder: &Arc<DataFolder>, mut options: Options) -> Result<Rocks, OpenError> {
-        folder.remove_links()?;
+        folder.remove_temporaries()?;
         let leisure = Leisure::default();
         options.set_compaction_filter_factory(leisure.clone());
         let bad_files = Arc::new(BadFileList::read(folder)?);
         listener::list_what_compactions_cannot_read(&mut options, bad_files.clone());
         let headroom = headroom::Headroom::at_start(&folder.state_path(), &mut options);
+        let expected = ingest::Expected::new(&mut options);
         let open = || {
             let db = DB::open(&options, folder.state_path())?;
             Ok((periods::read_list(&db)?, db))
@@ -116,6 +123,7 @@ impl Rocks {
             sizes: Mutex::default(),
             bad_files,
             headroom,
+            expected,
             is_obstructed: false.into(),
             awaits_reads: false.into(),
             is_in_doubt: false.into(),
@@ -132,7 +140,8 @@ impl Rocks {
     pub fn write<'a>(&self, writes: impl Iterator<Item = EngineWrite<'a>>) -> Result<(), WriteError> {
         let _alone = self.writing.lock();
         let mut writes = writes.filter(|write| !is_empty_range(write)).peekable();
-        if writes.peek().is_none() {
+        let must_list = !self.expected.periods().is_empty();
+        if writes.peek().is_none() && !must_list {
             return Ok(());
         }
         let io_error = |error: io::Error| WriteError(format!("state: {error}"));
@@ -153,7 +162,7 @@ impl Rocks {
         if is_written {
             writes.for_each(drop);
         } else {
-            write_file(&path, writes, &self.encode_periods(), is_obstructed, &mut stints)
+            write_file(&path, writes, (&self.encode_periods(), must_list), is_obstructed, &mut stints)
                 .map_err(write_error)?;
         }
         // Before the new file joins them, since it may hold rows that were written after the expiry.

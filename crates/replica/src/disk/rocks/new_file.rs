@@ -32,7 +32,7 @@ pub fn is_empty_range(write: &EngineWrite<'_>) -> bool {
 pub fn write_file<'a>(
     path: &Path,
     writes: impl Iterator<Item = EngineWrite<'a>>,
-    period_list: &[u8],
+    (period_list, must_list): (&[u8], bool),
     spans_no_row: bool,
     stints: &mut Stints,
 ) -> Result<(), rocksdb::Error> {
@@ -65,5 +65,6 @@ pub fn write_file<'a>(
             }
         }?;
     }
+    period_list.filter(|_| must_list).map(|list| file.put([PERIOD_LIST], list)).transpose()?;
     file.finish()
 }

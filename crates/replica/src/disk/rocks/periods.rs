@@ -21,17 +21,20 @@ impl Rocks {
         self.periods.lock().clone()
     }
 
-    /// Must come before a write to these periods. Forgets the others that have no row left.
+    /// Must come before a write to these periods. Forgets the others that have no row left, and get none from an import.
     pub fn admit(&self, written: impl Iterator<Item = Period>) {
-        let (written, mut periods) = (BTreeSet::from_iter(written), self.periods());
-        periods.retain(|period| written.contains(period) || self.may_have_rows(*period));
+        let _no_import = self.expected.adding.lock();
+        let (written, mut periods) =
+            (BTreeSet::from_iter(written.chain(self.expected.periods())), self.periods());
+        periods.retain(|period| {
+            written.contains(period) || self.may_have_rows(Table::Period(*period), &[], None)
+        });
         periods.extend(written);
         *self.periods.lock() = periods;
     }
 
-    fn may_have_rows(&self, period: Period) -> bool {
-        let table = Table::Period(period);
-        let options = bounded(ReadOptions::default(), &row_key(table, &[]), &end_key(table, None));
+    pub fn may_have_rows(&self, table: Table, start: &[u8], end: Option<&[u8]>) -> bool {
+        let options = bounded(ReadOptions::default(), &row_key(table, start), &end_key(table, end));
         let mut rows = self.db.raw_iterator_opt(options);
         rows.seek_to_first();
         rows.valid() || rows.status().is_err()

@@ -6,16 +6,15 @@ use rocksdb::{BottommostLevelCompaction, CompactOptions, DB, LiveFile};
 
 use super::Rocks;
 use super::headroom::Headroom;
-use crate::disk::tuning::{self, Budget};
+use crate::disk::tuning::{self, Budget, LAST_LEVEL};
 
 /// RocksDB drops an empty base level once the next one's target is small enough, and new files then meet all of that one.
 /// The last level's target is the size of the largest, and each above has a tenth of the next.
 fn may_be_dropped(base: i32, files: &[LiveFile], limit: u64) -> bool {
-    const LAST: i32 = 6;
     let bytes_in = |level| files.iter().filter(|it| it.level == level).map(|it| it.size as u64).sum::<u64>();
-    let largest = (1..=LAST).map(bytes_in).max().unwrap_or(0);
-    let next_target = (base + 1..LAST).fold(largest, |bytes, _| bytes / 10);
-    base < LAST && bytes_in(base) == 0 && next_target <= 2 * limit
+    let largest = (1..=LAST_LEVEL).map(bytes_in).max().unwrap_or(0);
+    let next_target = (base + 1..LAST_LEVEL).fold(largest, |bytes, _| bytes / 10);
+    base < LAST_LEVEL && bytes_in(base) == 0 && next_target <= 2 * limit
 }
 
 /// The most that one file below the first level takes together with those under it. Files that were cut for larger
