@@ -226,6 +226,7 @@ struct MemoryImport {
 struct EngineDisk {
     imports: BTreeMap<u64, MemoryImport>,
     imports_fail: bool,
+    chunks_imported: u64,
     current: MemorySnapshot,
     flushed: MemorySnapshot,
     full: bool,
@@ -311,6 +312,11 @@ impl MemoryEngine {
         self.0.lock().full = failing;
     }
 
+    /// How many have come since the last call.
+    pub fn take_chunks_imported(&self) -> u64 {
+        std::mem::take(&mut self.0.lock().chunks_imported)
+    }
+
     /// Makes imports fail at their end, or work again.
     pub fn fail_imports(&self, failing: bool) {
         self.0.lock().imports_fail = failing;
@@ -354,7 +360,8 @@ impl Engine for MemoryEngine {
     }
 
     fn import(&mut self, number: u64, step: Import) {
-        let imports = &mut self.0.lock().imports;
+        let EngineDisk { imports, chunks_imported, .. } = &mut *self.0.lock();
+        *chunks_imported += u64::from(matches!(step, Import::Rows(_)));
         match (step, imports.get_mut(&number)) {
             (Import::Begin(range), _) => {
                 imports.insert(

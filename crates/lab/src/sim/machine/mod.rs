@@ -3,6 +3,7 @@
 
 mod cold_spaces;
 pub mod copies;
+mod copying;
 mod disk;
 mod duty;
 mod hardware;

@@ -24,6 +24,7 @@ use tidewell_replica::{SnapshotJob, WriteError};
 use tidewell_store::{HttpAnswer, HttpBody, HttpJob, HttpResult, HttpTicket};
 
 use super::copies::Copies;
+use super::copying::Copying;
 use super::disk::Disk;
 use super::port::Port;
 use super::replies::stint;
@@ -55,6 +56,7 @@ pub struct SimStore {
     under_way: BTreeMap<(Millis, u64), Operation>,
     begun: u64,
     last_sync_at: Millis,
+    copying: Copying,
     period: Period,
     /// What its syncs are taken to have cost.
     spent: Duration,
@@ -94,6 +96,7 @@ impl SimStore {
             under_way: BTreeMap::new(),
             begun: 0,
             last_sync_at: 0,
+            copying: Copying::default(),
             period: Period::new(1),
             spent: Duration::ZERO,
             readings_at: None,
@@ -170,12 +173,14 @@ impl SimStore {
         if flushes_now {
             self.disk.engine.flush();
         }
+        let imported_at = self.copying.charge(&self.port, self.disk.engine.take_chunks_imported());
         if work.flush_engine {
-            let done_at = 1 + self.disk_time(10 * world.knobs.max_sync_delay);
+            let done_at = 1 + self.disk_time(10 * world.knobs.max_sync_delay).max(imported_at);
             self.begin(done_at, Operation::FlushEngine { is_done: flushes_now });
         }
         for job in work.snapshot_jobs {
-            self.begin(self.disk_time(world.knobs.max_sync_delay), Operation::Snapshot(job));
+            let done_at = self.copying.charge(&self.port, 1).max(self.disk_time(world.knobs.max_sync_delay));
+            self.begin(done_at, Operation::Snapshot(job));
         }
         for (snapshot, warmup) in work.warmups {
             self.begin(self.disk_time(20 * world.knobs.max_read_delay), Operation::Warmup(snapshot, warmup));
