@@ -197,7 +197,7 @@ impl<T> Group<T> {
             }
             Message::Fetched { nonce, reply } => self.on_fetched(context, nonce, reply),
             Message::PullEnded { nonce } => self.on_pull_ended(context, nonce),
-            Message::KeepLog(window) => self.on_copying(context, from, 0, window),
+            Message::KeepLog(window) => self.on_copying(context, from, None, window),
             Message::Repair { term } if term == self.raft.term && self.leader() == Some(from) => {
                 self.begin_repair(context, from)
             }

@@ -78,7 +78,7 @@ impl<T> Group<T> {
 
     /// The disk is read in whole batches, which hold all groups' entries, so that is left to another thread.
     pub(super) fn on_fetch(&mut self, context: &mut Context<T>, fetch: Fetch) {
-        self.on_copying(context, fetch.from, fetch.after, fetch.window);
+        self.on_copying(context, fetch.from, Some(fetch.after), fetch.window);
         let stored = self.log().stored_after(fetch.after, fetch.window.bytes(&context.config));
         match stored.filter(|_| !self.is_reading_entries) {
             Some(stored) => {

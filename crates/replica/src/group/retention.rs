@@ -43,7 +43,7 @@ pub(super) struct Retention {
     pub copy: Option<NodeId>,
     /// When it last took anything.
     advanced_at: Millis,
-    /// The entry after which that copy last asked for more, or 0 while it pulls a snapshot.
+    /// The entry after which that copy last asked for more, or about where its snapshot was taken.
     needed_after: u64,
     /// How much it needs, in percent of the log that may be kept for it.
     pub needed_percent: u64,
@@ -229,9 +229,12 @@ impl<T> Group<T> {
     }
 
     /// Another copy has asked for a chunk of rows or entries, here or elsewhere.
-    pub fn on_copying(&mut self, context: &mut Context<T>, copy: NodeId, needs_after: u64, window: Window) {
+    pub fn on_copying(&mut self, context: &mut Context<T>, copy: NodeId, after: Option<u64>, window: Window) {
+        // The log may reach much further back, for a member that was away.
+        let is_new = !self.retention.is_in_use(context.now);
+        let so_far = if is_new { self.record.applied.index } else { self.retention.needed_after };
         self.retention.keep_log(context);
-        (self.retention.copy, self.retention.needed_after) = (Some(copy), needs_after);
+        (self.retention.copy, self.retention.needed_after) = (Some(copy), after.unwrap_or(so_far));
         if self.retention.needed_percent >= HURRY_AT_PERCENT {
             mark!("a copy is told to hurry");
             self.send(context, copy, Message::Hurry);

@@ -183,7 +183,7 @@ impl<E: Engine, T> Replicas<E, T> {
                 self.raise_offspring();
             }
             (Some(group), Message::Pull(pull)) => {
-                group.on_copying(context, from, 0, pull.window);
+                group.on_copying(context, from, None, pull.window);
                 self.sources.on_pull(from, id, pull, group.needs_copy(from), context.now);
             }
             (Some(group), message) => group.receive(context, from, message),

@@ -175,3 +175,23 @@ fn a_leader_that_stops_while_its_engine_is_full_hands_over_with_writes_under_way
     assert!(cluster.leader(1).is_some_and(|leader| leader != 0));
     assert_eq!(cluster.history.dropped, 0);
 }
+
+#[test]
+fn the_log_that_was_kept_for_a_dead_store_slows_no_writer_for_its_replacement() {
+    let mut cluster = Cluster::new(1, 4, 1, |config| {
+        slow_snapshots(config);
+        (config.quiet_ms, config.snapshot_bytes_per_s) = (3_600_000, 2_000);
+    });
+    cluster.crash(2);
+    let before = cluster.flushes;
+    while cluster.flushes < before + 2 * 30 {
+        cluster.write(0);
+    }
+    cluster.await_that("the learner", |cluster| cluster.core(0).add_copy(1, id(3)).is_ok());
+    cluster.await_that("the first rows", |cluster| rows_on(cluster, 3) > 0);
+    cluster.core(0).want_engine_flush();
+    for _ in 0..150 {
+        cluster.step();
+        assert!(cluster.begin(0, 0, true), "a writer was held back");
+    }
+}
