@@ -162,23 +162,23 @@ fn other_spaces_get_each_effect_once_and_late_replies_miss_the_next_tenant() {
     // A program's events wait behind one that is parked, so the second sender is another program.
     other.deploy("q", PEER);
     gone.send("PUT programs/p", json!({ "acceptFrom": ["other/q"] })).is(200);
-    let tell_gone = |n: u32| {
-        other.send("POST programs/q/streams/tell?wait=90", json!({ "space": "gone", "n": n })).is(200)
+    let tell_gone = |space: &str, n: u32| {
+        other.send("POST programs/q/streams/tell?wait=90", json!({ "space": space, "n": n })).is(200)
     };
     tell(&gone, &other, 1);
-    tell_gone(2);
+    tell_gone("gone", 2);
     eventually("the effect to wait", || (gone.send("GET", "").is(200)["pendingEvents"] == 1).then_some(()));
     let gone = delete(&gone);
-    tell_gone(3);
+    tell_gone("gone", 3);
     let codes = each(&each(&other.wait_for_items("replies", 2), "error"), "code");
     assert_eq!(codes, json!(["undeliverable", "undeliverable"]));
 
     gone.send("PUT programs/p", json!({ "source": source(PEER), "acceptFrom": ["other/q"] })).is(200);
-    let next = format!("gone@{}/p", gone.get("").is(200)["tenant"]);
-    other.send("PUT programs/p", json!({ "acceptFrom": [next] })).is(200);
+    let next = format!("gone@{}", gone.get("").is(200)["tenant"]);
+    other.send("PUT programs/p", json!({ "acceptFrom": [format!("{next}/p")] })).is(200);
     tell(&gone, &other, 4);
     gone.delete("/v1/faults").is(200);
-    tell_gone(5);
+    tell_gone(&next, 5);
     assert_eq!(other.wait_for_items("heard", 2), json!([1, 4]));
     assert_eq!(each(&gone.wait_for_items("replies", 1), "result"), json!([4]));
     assert_eq!(gone.wait_for_items("heard", 1), json!([5]));
