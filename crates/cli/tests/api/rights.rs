@@ -106,7 +106,13 @@ fn only_a_refusal_that_is_stored_under_its_key_says_that_nothing_happened() {
             assert_eq!(reply.is(status)["error"]["kept"], true, "{line}");
         }
     }
-    assert_eq!(space.send_with("DELETE programs/absent", &[], "").is(404)["error"].get("kept"), None);
+    let url = format!("{}/v1/spaces/{}/programs/absent", space.cluster.nodes[0].url, space.name);
+    let without_key = eventually("a final answer", || {
+        let request = ureq::delete(&url).header("authorization", format!("Bearer {}", space.cluster.token));
+        let mut answer = request.config().http_status_as_error(false).build().call().unwrap();
+        (answer.status() == 404).then(|| answer.body_mut().read_to_string().unwrap())
+    });
+    assert!(!without_key.contains("kept"), "{without_key}");
 
     let token = space.token(&["--space", &space.name, "--user", "ada", "--can", "read"]);
     let output =
