@@ -282,6 +282,19 @@ test("after a deletion, a new client is for the next tenant, which gets the prog
   await assert.rejects(client.get("notes"), /tenant/);
 });
 
+test("a send reaches a name's next tenant only if its address names that", async (t) => {
+  const { cluster, relay, notes } = await start(t, { programs: { relay: RELAY, "b/relay": RELAY } });
+  const tenant = await new Admin({ url: cluster.url, token: cluster.token }).deleteSpace("b");
+  await notes("b");
+  await relay.call("pass", [
+    { note: "plain", space: "b" },
+    { note: "named", space: `b@${tenant}` },
+  ]);
+  await cluster.advance(0);
+  assert.match((await cluster.failures("a"))[0]?.error.message ?? "", new RegExp(`b@${tenant}/relay/_step`));
+  assert.deepEqual(await notes("b"), [["named", 0]]);
+});
+
 test("only a space that has a client runs the programs, whatever its name", async (t) => {
   const { cluster, notes } = await start(t, { programs: { office: new URL("office.ts", import.meta.url) } });
   await cluster.advance(3 * DAY);
