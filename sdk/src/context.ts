@@ -105,7 +105,7 @@ export interface EventCause {
   readonly parent?: string;
   /** The id of the first event of the chain, which may be this one. */
   readonly root?: string;
-  /** Whose post or write began the chain, unless that has left their space. */
+  /** Whose post or write began the chain, unless that has left their space or merged with another's. */
   readonly user?: string;
   /** The W3C header that came with that post. */
   readonly traceparent?: string;

@@ -17,6 +17,8 @@ export interface Change<Value = Untyped> {
   id: string;
   before: Value | undefined;
   after: Value | undefined;
+  /** Set if it may stand for several runs, or for several states of a derived value. */
+  merged?: true;
 }
 
 /** Its functions must depend only on a document and its id. */

@@ -247,11 +247,10 @@ fn two_commits_beside_a_slow_load() -> World {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a state is passed over")]
-fn known_issue_a_trigger_on_a_slow_derived_value_passes_over_states() {
+fn a_change_that_passes_over_a_state_says_so() {
     let mut world = two_commits_beside_a_slow_load();
     world.settle();
-    assert_eq!(told(&world).len(), 2, "known issue: a state is passed over");
+    assert!(matches!(&world.history.changes(&name(SPACE))[..], [change] if change.merged));
 }
 
 #[test]

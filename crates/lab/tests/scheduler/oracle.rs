@@ -367,6 +367,9 @@ impl Replay<'_> {
             if is_a_limit || (self.history.loads_may_fail && code == Some(EventErrorCode::LoadFailed)) {
                 continue;
             }
+            if wave.handled.len() > 1 && !wave.writes.is_empty() {
+                self.told.before_run(&mut self.state);
+            }
             let Some(output) = self.state.handle(event, &mut written) else {
                 assert_eq!(code, Some(EventErrorCode::NoHandler), "{place}");
                 continue;
@@ -391,6 +394,7 @@ impl Replay<'_> {
         if !wave.writes.is_empty() {
             self.told.on_commit(seq, &mut self.state, false);
         }
+        self.told.after_wave();
         for (id, value, _) in wave.derived.iter().filter_map(DerivedUpdate::written) {
             // Unless it may follow from the wave's writes, it is of the last state that the holder had seen.
             let at = if wave.writes.is_empty() || value.is_none() { wave.seen } else { seq };

@@ -1,4 +1,4 @@
-//! When clients' commits wait for followed values, and who is told if they do not.
+//! When clients' commits wait for followed values, and which events say `merged`.
 
 use tidewell_model::index::{Ask, Key};
 use tidewell_model::request::{LoadFault, Request, Response};
@@ -12,12 +12,12 @@ use crate::world::{Setup, World};
 /// Sends twenty commits at once, and requires an event of `@p/v` for each.
 #[track_caller]
 fn assert_each_commit_is_told(world: &mut World) {
-    let (counts, earlier) = (Vec::from_iter(1_001..=1_020), warned(world));
+    let counts = Vec::from_iter(1_001..=1_020);
     counts.iter().for_each(|count| _ = world.put("count", *count));
     world.run_for(1_000);
     let changes = world.history.changes(&name(SPACE)).into_iter().filter(|it| it.id.as_str() == "@p/v");
     assert_eq!(Vec::from_iter(changes.filter_map(|it| it.after).filter(|it| *it > 1_000)), counts);
-    assert_eq!(warned(world), earlier);
+    assert!(merged(world).into_iter().all(|after| after <= Some(1_000)));
 }
 
 fn beside_a_customers_values(count: usize, ops: Vec<Op>) -> World {
@@ -129,17 +129,14 @@ fn only_one_commit_waits_for_a_value_that_stays_behind() {
     world.finish();
 }
 
-/// The programs whose logs say that states may have been passed over, once for each line.
-pub fn warned(world: &mut World) -> Vec<String> {
-    let Ok(Response::Logs(page)) = world.ask(SPACE, Request::Logs { after: 0, limit: 1_000 }) else {
-        panic!("no logs")
-    };
-    let lines = page.items.into_iter().filter(|it| it.line.text.contains("passed over"));
-    lines.map(|it| it.program.to_string()).collect()
+/// The values of `@p/v` whose events say `merged`.
+fn merged(world: &World) -> Vec<Option<u64>> {
+    let changes = world.history.changes(&name(SPACE)).into_iter();
+    changes.filter(|it| it.merged && it.id.as_str() == "@p/v").map(|it| it.after).collect()
 }
 
 #[test]
-fn a_followers_log_tells_of_each_way_to_pass_over_a_state() {
+fn an_event_says_merged_for_each_way_to_pass_over_a_state() {
     let ways: [fn(&mut World); 5] = [
         |world| {
             world.fault("slow/", LoadFault::Delay(2_000));
@@ -168,33 +165,32 @@ fn a_followers_log_tells_of_each_way_to_pass_over_a_state() {
             let mut world = following(vec![Op::Try(id("@q/v"))]);
             world.deploy("q", vec![("v", vec![get("count"), Op::Follow("slow/")])]);
             world.settle();
-            let earlier = told(&world).len();
-            assert!(warned(&mut world).is_empty());
+            let (earlier, were_merged) = (told(&world).len(), merged(&world).len());
             change(&mut world);
             commit_and_wait(&mut world, last);
             world.settle();
-            assert!(told(&world).len() - earlier < 2, "{way} {last}");
-            assert_eq!(warned(&mut world), ["p"], "{way} {last}");
+            let events = (told(&world).len() - earlier, merged(&world).len() - were_merged);
+            assert_eq!(events, if last == 0 { (0, 0) } else { (1, 1) }, "{way} {last}");
             world.finish();
         }
     }
 }
 
 #[test]
-fn a_log_tells_of_a_run_that_shares_a_wave_with_a_commit_only_if_it_writes_an_input() {
-    for (doc, lines) in [("other", 0), ("which", 1), ("options/1", 1)] {
+fn a_run_that_shares_a_wave_with_a_commit_merges_with_it_only_if_it_writes_an_input() {
+    for (doc, events) in [("other", 0), ("which", 1), ("options/1", 1)] {
         let mut world = following(vec![get("which"), Op::Follow("options/")]);
         world.run("p", vec![get("options/1")]);
         world.put("which", 1);
         world.run("p", vec![Op::Add(2), set(doc)]);
         world.settle();
-        assert_eq!(warned(&mut world).len(), lines, "{doc}");
+        assert_eq!(merged(&world).len(), events, "{doc}");
         world.finish();
     }
 }
 
 #[test]
-fn a_log_tells_of_a_commit_to_what_a_stuck_or_new_value_turns_out_to_read() {
+fn a_commit_to_what_a_stuck_or_new_value_turns_out_to_read_is_merged() {
     let reads = || vec![get("which"), Op::Follow("broken/"), Op::Follow("options/")];
     for is_new in [false, true] {
         let mut world = World::default();
@@ -207,34 +203,34 @@ fn a_log_tells_of_a_commit_to_what_a_stuck_or_new_value_turns_out_to_read() {
             world.put("which", 1);
             world.run_for(100);
         }
-        assert!(warned(&mut world).is_empty());
         world.put(if is_new { "options/0" } else { "options/1" }, 10);
         world.run_for(100);
-        assert_eq!(warned(&mut world), ["p"], "{is_new}");
+        world.clear_faults();
+        world.settle();
+        let last = world.history.changes(&name(SPACE)).pop().unwrap();
+        assert!(last.merged, "{is_new}");
         world.finish();
     }
 }
 
 #[test]
-fn a_log_tells_once_a_minute_that_states_are_passed_over() {
-    let mut world = following(vec![get("count")]);
-    slow_down_waves(&mut world, 700);
-    for count in 1..=900 {
-        world.put("count", count);
-        world.run_for(100);
-    }
-    assert_eq!(warned(&mut world), ["p", "p"]);
+fn one_commit_is_not_merged_although_its_value_takes_several_waves() {
+    let mut world = following(vec![get("count"), Op::Follow("slow/")]);
+    world.fault("slow/", LoadFault::Delay(2_000));
+    world.put("count", 1);
+    world.settle();
+    assert_eq!((told(&world), merged(&world)), (vec![(Some(0), Some(1))], vec![]));
     world.finish();
 }
 
 #[test]
-fn a_confined_programs_slow_value_brings_others_no_warning() {
+fn a_confined_programs_slow_value_merges_no_event_of_others() {
     let mut world = beside_a_customers_values(1, vec![get("count"), Op::Follow("slow/")]);
     world.fault("slow/", LoadFault::Delay(10_000));
     world.put("count", 1);
     world.run("p", vec![Op::Add(2), set("other")]);
     world.settle();
-    assert!(warned(&mut world).is_empty());
+    assert!(!merged(&world).contains(&Some(1)));
     world.finish();
 }
 
@@ -325,7 +321,7 @@ fn a_confined_programs_value_of_modest_cost_is_told_while_commits_keep_spoiling_
 }
 
 #[test]
-fn known_issue_a_confined_or_new_follower_is_not_warned_of_passed_states() {
+fn a_confined_or_new_follower_is_told_of_merges_too() {
     for is_confined in [false, true] {
         let mut world = following(vec![get("count")]);
         let burst = |world: &mut World, first| {
@@ -341,9 +337,9 @@ fn known_issue_a_confined_or_new_follower_is_not_warned_of_passed_states() {
         is_confined.then(|| world.confine("late", 0));
         world.run_for(5_000);
         burst(&mut world, 101);
-        let changes =
-            world.history.changes(&name(SPACE)).into_iter().filter(|it| it.id.as_str() == "@late/v");
-        assert!((1..20).contains(&changes.filter_map(|it| it.after).filter(|it| *it > 100).count()));
-        assert_eq!(warned(&mut world), ["p"]);
+        let mut changes = world.history.changes(&name(SPACE));
+        changes.retain(|it| it.id.as_str() == "@late/v" && it.before > Some(100));
+        changes.retain(|it| it.after > it.before.map(|before| before + 1));
+        assert!(!changes.is_empty() && changes.iter().all(|it| it.merged));
     }
 }

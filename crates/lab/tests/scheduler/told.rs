@@ -20,6 +20,8 @@ pub struct Change {
     pub after: Option<u64>,
     /// It was listed as a failure, and not queued.
     pub is_gap: bool,
+    /// In what is owed, whether it must say so.
+    pub merged: bool,
 }
 
 impl Change {
@@ -29,11 +31,18 @@ impl Change {
             id: DocId,
             before: Option<Box<RawValue>>,
             after: Option<Box<RawValue>>,
+            #[serde(default)]
+            merged: bool,
         }
-        let Payload { id, before, after } = serde_json::from_slice(payload.as_bytes()).unwrap();
+        let Payload { id, before, after, merged } = serde_json::from_slice(payload.as_bytes()).unwrap();
         let [before, after] =
             [before, after].map(|value| value.map(|it| number(&Json::from_compact(it.get().to_owned()))));
-        Self { program: program.clone(), prefix: prefix.clone(), id, before, after, is_gap }
+        Self { program: program.clone(), prefix: prefix.clone(), id, before, after, is_gap, merged }
+    }
+
+    /// It may say `merged` without need.
+    fn settles(&self, owed: &Self) -> bool {
+        *self == Self { merged: owed.merged || self.merged, ..owed.clone() }
     }
 }
 
@@ -46,11 +55,15 @@ struct Committed {
     deriving: BTreeSet<Name>,
     /// `None` if there are too many to work out.
     values: Option<BTreeMap<DocId, DerivedValue>>,
+    /// For a wave, what each value was before each of its runs.
+    before_runs: BeforeRuns,
 }
 
 #[derive(Default)]
 pub struct Told {
     states: BTreeMap<Seq, Committed>,
+    /// For the wave that is being replayed.
+    before_runs: BeforeRuns,
     /// The first wave that has found a value stuck since it was last computed.
     stuck: BTreeMap<DocId, Seq>,
     /// For each stored change, what may come of it. `None` is silence.
@@ -61,13 +74,32 @@ fn shown(value: Option<&DerivedValue>) -> Option<u64> {
     value?.as_ref().ok().map(number)
 }
 
+type BeforeRuns = BTreeMap<DocId, Vec<Option<u64>>>;
+
+/// Whether one of the runs has taken a value from `before` to `after`, and the later ones have left it so.
+fn is_one_step(before_runs: &[Option<u64>], before: Option<u64>, after: Option<u64>) -> bool {
+    before_runs.iter().rev().find(|it| **it != after).is_none_or(|it| *it == before)
+}
+
 impl Told {
+    pub fn after_wave(&mut self) {
+        self.before_runs.clear();
+    }
+
+    pub fn before_run(&mut self, state: &mut State) {
+        if state.is_small() && state.triggers().any(|(_, prefix)| prefix.starts_with('@')) {
+            for (id, value) in state.all_derived() {
+                self.before_runs.entry(id).or_default().push(shown(Some(&value)));
+            }
+        }
+    }
+
     pub fn on_commit(&mut self, seq: Seq, state: &mut State, skips_triggers: bool) {
         self.states.entry(0).or_default();
         let values = state.is_small().then(|| state.all_derived());
         let triggers = state.triggers().map(|(program, prefix)| (program.clone(), prefix.clone())).collect();
         let deriving = state.deriving().cloned().collect();
-        self.states.insert(seq, Committed { skips_triggers, is_forced: false, triggers, deriving, values });
+        self.states.insert(seq, Committed { skips_triggers, is_forced: false, triggers, deriving, values, before_runs: std::mem::take(&mut self.before_runs) });
     }
 
     pub fn on_forced_stop(&mut self, seq: Seq) {
@@ -148,6 +180,9 @@ impl Told {
         let steps = steps.take_while(|((value, _), _)| shown(*value) != before).enumerate();
         let causes = steps.filter(|(_, ((value, _), earlier))| shown(*value) != shown(*earlier));
         let causes = Vec::from_iter(causes.map(|(age, ((_, it), _))| (age, it.skips_triggers)));
+        let commits = self.states.range(..=at).rev().take(causes.last().map_or(0, |(age, _)| age + 1));
+        let mut by_runs = commits.filter_map(|(_, it)| it.before_runs.get(id));
+        let merged = causes.len() > 1 || by_runs.any(|values| !is_one_step(values, before, after));
         // After an import, a value's first trigger need not hear of what came before its deploy.
         let is_followed = |it: &Committed| {
             !self.has_skipped() || it.triggers.iter().any(|(_, prefix)| is_under(id, prefix))
@@ -176,6 +211,7 @@ impl Told {
                 before,
                 after,
                 is_gap,
+                merged,
             };
             let fates = [
                 (!skips, Some(change(false))),
@@ -199,7 +235,7 @@ impl Told {
             let mut counts = BTreeSet::from([0]);
             for (change, fates) in owed {
                 let after = |count: usize, fate: &Option<Change>| match fate {
-                    Some(fate) => (told.get(count) == Some(&fate)).then_some(count + 1),
+                    Some(fate) => told.get(count).is_some_and(|it| it.settles(fate)).then_some(count + 1),
                     None => Some(count),
                 };
                 counts = counts

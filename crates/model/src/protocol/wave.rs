@@ -101,8 +101,28 @@ pub struct Write {
     pub value: Option<Json>,
     /// The fewest of the runs that wrote it, for the triggers that it fires.
     pub hops: Hops,
-    /// The last of those, by its place among the wave's.
+    /// The last of those, by its place among the wave's. From version 6 it also has the flags below.
     pub run: u32,
+}
+
+impl Write {
+    /// No other run has written the document.
+    pub const ONE_RUN: u32 = 1 << 19;
+    /// The events of all that have written it have the same user.
+    pub const ONE_USER: u32 = 1 << 20;
+
+    pub fn last_run(&self) -> usize {
+        (self.run % Self::ONE_RUN) as usize
+    }
+
+    /// False if its holder has not said.
+    pub fn is_of_one_run(&self, wave: &Wave) -> bool {
+        self.run & Self::ONE_RUN != 0 || wave.handled.len() < 2
+    }
+
+    pub fn is_known_to_have_one_user(&self) -> bool {
+        self.run & Self::ONE_USER != 0
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -113,6 +113,10 @@ impl Cause {
         if user.is_some() { Self::of(Known { user, ..self.known() }) } else { self }
     }
 
+    pub fn without_user(self) -> Self {
+        Self::of(Known { user: None, ..self.known() })
+    }
+
     /// A user's name means nothing in another space, and is none of its business.
     pub fn leave_space(&mut self) {
         if let Some(known) = self.0.as_mut().filter(|known| known.user.is_some()) {
@@ -138,13 +142,18 @@ impl Event {
         if let Source::User { user } = &self.source { Some(user.clone()) } else { None }
     }
 
+    /// Whose post or write has begun its chain.
+    pub fn user(&self) -> Option<&Text> {
+        if let Source::User { user } = &self.source { Some(user) } else { self.cause.0.as_ref()?.user.as_ref() }
+    }
+
     /// That of all which its run leads to.
     pub fn as_cause(&self) -> Cause {
-        let Known { parent, root, user, traceparent } = self.cause.known();
+        let Known { parent, root, traceparent, .. } = self.cause.known();
         Cause::of(Known {
             parent: Some(self.id.clone()),
             root: root.or(parent),
-            user: self.poster().or(user),
+            user: self.user().cloned(),
             traceparent,
         })
     }

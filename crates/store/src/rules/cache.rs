@@ -12,6 +12,7 @@ use tidewell_model::{HashMap, Millis, Name, Seq, UnixMs};
 use super::direct::changes::Changes;
 use super::direct::declarations::Declarations;
 use super::direct::followed_inputs::FollowedInputs;
+use super::direct::merges::Behind;
 use super::direct::triggers::Triggers;
 use super::effects::own_sends::OwnSends;
 use super::events::backlog::Tallies;
@@ -40,6 +41,7 @@ pub struct Cache {
     pub(super) changes: Option<Changes>,
     pub(super) triggers: Option<Triggers>,
     pub(super) followed_inputs: Option<FollowedInputs>,
+    pub(super) behind: Behind,
     pub(super) declarations: Option<Declarations>,
     pub(super) periods: CachedPeriods,
     pub(super) size: Option<Size>,

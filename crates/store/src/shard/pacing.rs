@@ -1,25 +1,23 @@
 //! A followed value is computed only for the newest state. So after a commit that bears on one, further commits wait
 //! until the holder has stored it, and its triggers hear of each. All wait, since the value may now read anything.
 //!
-//! Values that are too slow for that must not stop their space. Commits then go on, and share events, until the values have caught up.
+//! Values that are too slow for that must not stop their space. Commits then go on, and share events that say `merged`, until the values have caught up.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use tidewell_model::request::Request;
-use tidewell_model::wave::{Verdict, Wave};
+use tidewell_model::wave::Wave;
 use tidewell_model::{Millis, Name, Seq, mark};
 
 use super::Shard;
 use super::write_barrier::{HeldWrite, Reason};
 use crate::Context;
 use crate::problem::Result;
-use crate::rules::Edit;
 
 /// The longest that a commit waits.
 const PATIENCE: Millis = 500;
 /// For how long none waits after one has waited in vain, or after the values have been behind for as long.
 const RESPITE: Millis = 4 * PATIENCE;
-const BETWEEN_WARNINGS: Millis = 60_000;
 
 #[derive(Debug, Default)]
 struct Lag {
@@ -44,39 +42,9 @@ pub struct Pacing {
     respites: BTreeMap<Name, Millis>,
     /// When the first of the waves came that have left the values behind, for any reason.
     behind_since: BTreeMap<Name, Millis>,
-    /// The spaces whose last wave has left only other values stale.
-    partly_current: BTreeSet<Name>,
-    /// When each space's followers may be warned again.
-    next_warnings: BTreeMap<Name, Millis>,
-}
-
-/// Warns the followers if a wave may pass over a state.
-pub struct Lookout {
-    were_current: bool,
-    may_warn: bool,
-    has_warned: bool,
-}
-
-impl Lookout {
-    pub fn judge(&mut self, edit: &mut Edit<'_>, wave: &Wave) -> Result<Option<Verdict>> {
-        // A row that cannot be read must not fail a wave that can do without it.
-        let may_pass = self.may_warn && edit.may_pass_over_a_state(wave, self.were_current).unwrap_or(false);
-        let verdict = edit.wave(wave)?;
-        self.has_warned = may_pass && verdict == Some(Verdict::Committed) && edit.log_passed_states().is_ok();
-        Ok(verdict)
-    }
 }
 
 impl Pacing {
-    pub fn lookout(&self, space: &Name) -> Lookout {
-        let may_warn = !self.next_warnings.contains_key(space);
-        Lookout { were_current: self.partly_current.contains(space), may_warn, has_warned: false }
-    }
-
-    pub fn note_warning(&mut self, space: &Name, lookout: Lookout, now: Millis) {
-        self.next_warnings.extend(lookout.has_warned.then(|| (space.clone(), now + BETWEEN_WARNINGS)));
-    }
-
     pub fn deadline(&self, space: &Name) -> Option<Millis> {
         self.lags.get(space)?.lapses_at()
     }
@@ -128,10 +96,6 @@ impl Shard {
         let are_current = wave.followed_are_current
             || self.edit(context, space, |edit| edit.has_stale_followed_values()).is_ok_and(|has| !has);
         let now = context.now.mono;
-        match are_current && wave.stale_count > 0 {
-            true => self.pacing.partly_current.insert(space.clone()),
-            false => self.pacing.partly_current.remove(space),
-        };
         if !are_current {
             self.pacing.behind_since.entry(space.clone()).or_insert(now);
             return;
@@ -156,13 +120,11 @@ impl Shard {
         self.go_on_without_values(context, space);
         self.pacing.lags.remove(space);
         self.pacing.behind_since.remove(space);
-        self.pacing.partly_current.remove(space);
     }
 
     pub(super) fn end_lapsed_pacing(&mut self, context: &mut Context<'_>) {
         let now = context.now.mono;
         self.pacing.respites.retain(|_, until| now < *until);
-        self.pacing.next_warnings.retain(|_, at| now < *at);
         let lapsed = self.pacing.lags.iter().filter(|(_, lag)| lag.lapses_at().is_some_and(|at| now >= at));
         for space in Vec::from_iter(lapsed.map(|(space, _)| space.clone())) {
             self.pacing.respites.insert(space.clone(), now + RESPITE);

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use tidewell_model::feed::Change;
 use tidewell_model::request::Request;
+use tidewell_model::version::{SIXTH, Version};
 use tidewell_model::wave::{ALL_STALE, Lack, Verdict, Wave, WaveFate, Write};
 use tidewell_model::{Millis, mark};
 
@@ -101,7 +102,8 @@ impl Committer {
     }
 
     /// In the order in which the documents were first written, which the triggers that they fire keep.
-    fn last_writes(&self, view: &SpaceView) -> Vec<Write> {
+    fn last_writes(&self, view: &SpaceView, version: Version) -> Vec<Write> {
+        let flags = if version >= SIXTH { Write::ONE_RUN | Write::ONE_USER } else { 0 };
         let mut writes: Vec<Write> = Vec::new();
         let mut places = BTreeMap::new();
         for (place, run) in (0..).zip(&self.journal.sent) {
@@ -109,9 +111,14 @@ impl Committer {
                 let cell = &view.cache[*ix];
                 let at =
                     if cell.writers == 1 { writes.len() } else { *places.entry(*ix).or_insert(writes.len()) };
-                let write = Write { id: cell.id.clone(), value: value.clone(), hops: run.hops, run: place };
+                let write = Write { id: cell.id.clone(), value: value.clone(), hops: run.hops, run: place | flags };
                 match writes.get_mut(at) {
-                    Some(earlier) => *earlier = Write { hops: write.hops.min(earlier.hops), ..write },
+                    Some(earlier) => {
+                        let has_one_user = earlier.is_known_to_have_one_user()
+                            && self.journal.sent[earlier.last_run()].event.user() == run.event.user();
+                        let run = place | if has_one_user { Write::ONE_USER } else { 0 };
+                        *earlier = Write { hops: write.hops.min(earlier.hops), run, ..write };
+                    }
                     None => writes.push(write),
                 }
             }
@@ -173,7 +180,7 @@ impl Space {
         let takes_turn = !keeps_turn && self.wave_takes_turn(cx);
         self.forget_confined_lags();
         let index_lag = self.graph.index_lag(&self.view.cache, cx.now);
-        let (runs, writes) = (&self.committer.journal.sent, self.committer.last_writes(&self.view));
+        let (runs, writes) = (&self.committer.journal.sent, self.committer.last_writes(&self.view, cx.cluster_version));
         // Values that follow from the writes would be of no state at all, if a change of their inputs came first.
         let values = (!writes.is_empty()).then(|| Footprint::of_values(derived.values(), &self.view.cache));
         let mut wave = Wave {

@@ -11,6 +11,7 @@ use tidewell_model::program::Program;
 use tidewell_model::wave::{IdRange, ReadSet};
 use tidewell_model::{DocId, ErrorCode, HashSet, Json, Name, Seq};
 
+use super::merges::Behind;
 use crate::format::rows::CHANGES;
 use crate::format::{Span, decode, number_in};
 use crate::problem::{Problem, Result};
@@ -100,6 +101,9 @@ impl Edit<'_> {
 
     /// Tells the holder of a change, and stores it if a wave or a derived value may depend on it.
     pub(super) fn record_change(&mut self, change: Change, had_derived_values: bool) {
+        if !change.programs.is_empty() {
+            self.cache.behind = Behind::Unknown;
+        }
         // Until a holder has seen that the last deriving program went, its rows stand, and it may come back.
         let derives = had_derived_values
             || self.header.cold.setup.deriving_programs > 0

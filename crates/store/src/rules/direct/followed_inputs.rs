@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use tidewell_model::wave::{ALL_STALE, DerivedUpdate, IdRange, Input};
-use tidewell_model::{DocId, Json, Name, Seq, Text};
+use tidewell_model::{DocId, Json, Text};
 
 use super::changes::holds_any;
 use crate::format::Span;
@@ -32,7 +32,7 @@ pub(in crate::rules) struct FollowedInputs {
 }
 
 impl FollowedInputs {
-    fn any() -> Self {
+    pub(super) fn any() -> Self {
         Self { may_be_any: true, ..Self::default() }
     }
 
@@ -41,16 +41,6 @@ impl FollowedInputs {
         self.may_be_any
             || docs.iter().any(|id| self.ids.contains(*id))
             || self.ranges.iter().any(|range| holds_any(range, &docs))
-    }
-
-    pub(super) fn may_include_values_of(&self, program: &Name) -> bool {
-        let prefix = format!("@{program}/");
-        let overlaps =
-            |other: &str| other.starts_with(&prefix) || !other.is_empty() && prefix.starts_with(other);
-        self.may_be_any
-            || self.prefixes.iter().any(|followed| overlaps(followed))
-            || self.ids.iter().any(|id| id.starts_with(&prefix))
-            || self.ranges.iter().any(|range| overlaps(&range.prefix))
     }
 
     /// Also for one that is not stored yet.
@@ -114,15 +104,6 @@ impl Edit<'_> {
         }
         let inputs = self.followed_inputs()?;
         Ok(inputs.may_be_any || !inputs.stale.is_empty() || count == ALL_STALE && !inputs.prefixes.is_empty())
-    }
-
-    pub(super) fn may_have_stuck_followed_values(&mut self) -> Result<bool> {
-        for id in self.followed_inputs()?.stale.clone() {
-            if self.was_stuck_before(&id, Seq::MAX)? {
-                return Ok(true);
-            }
-        }
-        Ok(self.followed_inputs()?.may_be_any)
     }
 
     /// As they were before this edit, which must not have changed the graph yet.

@@ -1,6 +1,6 @@
 //! What clients change directly: `commit`, `deploy` and `faults`, with the `changes` that they leave and
 //! the `triggers` that they fire. The `barrier` keeps those that skip triggers apart, and `gaps` are where it could not.
-//! `notes` tell whether a first value holds a change.
+//! `notes` tell whether a first value holds a change, and `merges` whether a change may be of several.
 
 pub(super) mod barrier;
 pub mod changes;
@@ -16,8 +16,8 @@ mod followers;
 mod gaps;
 mod guarded;
 mod inspection;
+pub(super) mod merges;
 mod notes;
-mod passed_states;
 mod previous;
 mod put_back;
 mod still_pending;

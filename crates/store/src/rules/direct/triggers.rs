@@ -17,6 +17,7 @@ use tidewell_model::{Cause, DocId, ErrorCode, EventError, EventErrorCode, Json, 
 use super::barrier::Telling;
 use super::deferred::Debt;
 use super::followers::Followers;
+use super::merges::Merges;
 use crate::format::Span;
 use crate::format::rows::{PROGRAMS, Stamp, ValueChange, values_of};
 use crate::problem::{Problem, Result, absent_if_malformed};
@@ -87,8 +88,8 @@ struct Firing {
     triggers: Vec<(Text, Name)>,
     /// It has others, which are told later.
     is_deferred: bool,
-    /// The place of its writer among those of its commit. A derived value has none.
-    writer: Option<u32>,
+    /// The place of its write among those of its commit. A derived value has none.
+    write: Option<usize>,
 }
 
 impl Firing {
@@ -120,13 +121,14 @@ pub(in crate::rules) struct Firings {
     followers: Followers,
     /// The programs that are cut off, and would have been told.
     missed: BTreeSet<Name>,
+    pub merges: Merges,
 }
 
 impl Firings {
-    pub fn attribute(&mut self, cause_of: impl Fn(u32) -> Option<Cause>) {
+    pub fn attribute(&mut self, cause_of: impl Fn(usize) -> Option<Cause>) {
         self.fired
             .iter_mut()
-            .for_each(|it| it.change.cause = it.writer.and_then(&cause_of).unwrap_or_default());
+            .for_each(|it| it.change.cause = it.write.and_then(&cause_of).unwrap_or_default());
     }
 
     /// The program and the weight of each.
@@ -183,14 +185,25 @@ struct Payload<'a> {
     before: Option<&'a Json>,
     #[serde(skip_serializing_if = "Option::is_none")]
     after: Option<&'a Json>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    merged: bool,
+}
+
+/// How a value has come to change.
+#[derive(Clone, Copy, Default)]
+struct Origin {
+    write: Option<usize>,
+    hops: Hops,
+    is_initial: bool,
+    is_merged: bool,
 }
 
 impl Edit<'_> {
     pub(super) fn firings_of_commit(&mut self, writes: &[(DocId, Option<Json>)]) -> Result<Firings> {
         let mut firings = Firings::default();
-        for (id, value) in writes {
-            let firing = self.firing(id, value.as_ref(), Hops::NONE, false, &mut firings)?;
-            let firing = firing.map(|firing| Firing { writer: Some(0), ..firing });
+        for (at, (id, value)) in writes.iter().enumerate() {
+            let origin = Origin { write: Some(at), ..Origin::default() };
+            let firing = self.firing(id, value.as_ref(), origin, &mut firings)?;
             let fits = self.fits(firing, &mut firings) || self.shed(&mut firings, None)?;
             if !fits || firings.are_too_large_to_defer() {
                 let limit = self.setting.trigger_bytes >> 20;
@@ -205,16 +218,11 @@ impl Edit<'_> {
         &mut self,
         wave: &Wave,
     ) -> Result<std::result::Result<Firings, Verdict>> {
-        let mut firings = Firings::default();
-        for write in &wave.writes {
-            let firing = self.firing(
-                &write.id,
-                write.value.as_ref(),
-                write.hops.through_change(),
-                false,
-                &mut firings,
-            )?;
-            let firing = firing.map(|firing| Firing { writer: Some(write.run), ..firing });
+        let mut firings = Firings { merges: self.merges_of(wave), ..Firings::default() };
+        for (at, write) in wave.writes.iter().enumerate() {
+            let (hops, is_merged) = (write.hops.through_change(), !write.is_of_one_run(wave));
+            let origin = Origin { write: Some(at), hops, is_initial: false, is_merged };
+            let firing = self.firing(&write.id, write.value.as_ref(), origin, &mut firings)?;
             let fits = self.fits(firing, &mut firings) || self.shed_for_run(wave, &mut firings)?;
             if !fits || firings.are_too_large_to_defer() {
                 return Ok(Err(Verdict::TooLarge));
@@ -237,11 +245,10 @@ impl Edit<'_> {
             if telling == Telling::Silent {
                 continue;
             }
-            let Some(mut firing) =
-                self.firing(id, after, hops.through_change(), initial.contains(id), &mut firings)?
-            else {
-                continue;
-            };
+            let is_merged = telling == Telling::Gap || self.is_merged(id, firings.merges)?;
+            let origin =
+                Origin { write: None, hops: hops.through_change(), is_initial: initial.contains(id), is_merged };
+            let Some(mut firing) = self.firing(id, after, origin, &mut firings)? else { continue };
             if telling == Telling::Gap {
                 (firing.change.failure, firing.change.is_gap) =
                     (Some(EventError::new(EventErrorCode::LoadFailed, GAP)), true);
@@ -249,7 +256,7 @@ impl Edit<'_> {
             // Only triggers that were installed since it was stored can make its `before` too much.
             let space = self.space();
             if self.is_too_much(&firing.triggers, |audience| firing.weight(space, audience))? {
-                firing.change.payload = Json::of(&Payload { id, before: None, after });
+                firing.change.payload = Json::of(&Payload { id, before: None, after, merged: is_merged });
                 firing.change.failure =
                     Some(EventError::new(EventErrorCode::LimitExceeded, OLD_VALUE_TOO_LARGE));
             }
@@ -305,8 +312,7 @@ impl Edit<'_> {
         &mut self,
         id: &DocId,
         after: Option<&Json>,
-        hops: Hops,
-        is_initial: bool,
+        Origin { write, hops, is_initial, is_merged }: Origin,
         firings: &mut Firings,
     ) -> Result<Option<Firing>> {
         if self.header.cold.setup.triggering_programs == 0 {
@@ -324,7 +330,7 @@ impl Edit<'_> {
         }
         let change = ValueChange {
             id: id.clone(),
-            payload: Json::of(&Payload { id, before, after }),
+            payload: Json::of(&Payload { id, before, after, merged: is_merged }),
             hops,
             cause: Cause::NONE,
             failure: hops.excess(false).map(|why| EventError::new(EventErrorCode::LimitExceeded, why)),
@@ -341,7 +347,7 @@ impl Edit<'_> {
             changed_bytes,
             triggers,
             is_deferred,
-            writer: None,
+            write,
         }))
     }
 
@@ -426,6 +432,15 @@ impl Edit<'_> {
 
     pub(super) fn is_followed(&mut self, id: &str) -> Result<bool> {
         Ok(self.follows_derived_values()? && self.triggers()?.matching(id).next().is_some())
+    }
+
+    pub(super) fn has_free_follower(&mut self, id: &str) -> Result<bool> {
+        for program in Vec::from_iter(self.triggers()?.matching(id).map(|(_, program)| program.clone())) {
+            if !self.is_confined(&program)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     pub(super) fn is_followed_only_by(&mut self, id: &str, prefixes: &[Text]) -> Result<bool> {

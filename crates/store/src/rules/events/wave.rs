@@ -4,6 +4,8 @@
 //! the queue, and only the current epoch may do that. A wave is judged once: its fate goes into the
 //! header, and a copy that arrives later finds its number used.
 
+use std::cell::LazyCell;
+
 use tidewell_model::event::{Event, EventId, Source};
 use tidewell_model::feed::FeedItem;
 use tidewell_model::outbox::{Effect, Parcel};
@@ -101,7 +103,13 @@ impl Edit<'_> {
     }
 
     fn commit_wave(&mut self, wave: &Wave, events: Vec<Event>, mut firings: Firings) -> Result<()> {
-        firings.attribute(|run| events.get(run as usize).map(Event::as_cause));
+        let has_one_user = LazyCell::new(|| events.windows(2).all(|pair| pair[0].user() == pair[1].user()));
+        firings.attribute(|at| {
+            let write = &wave.writes[at];
+            let cause = events.get(write.last_run())?.as_cause();
+            Some(if write.is_known_to_have_one_user() || *has_one_user { cause } else { cause.without_user() })
+        });
+        self.note_how_far_behind(wave, firings.merges)?;
         let barrier = self.barrier_of(wave);
         let seq = self.record_fate(wave, Verdict::Committed);
         self.start_or_stop_notes(wave)?;

@@ -152,7 +152,7 @@ impl Edit<'_> {
     fn confined_runs_that_add(&mut self, wave: &Wave) -> Result<Vec<bool>> {
         let mut runs = Vec::from_iter(wave.handled.iter().map(|run| needs_share(&run.outcome, &run.effects)));
         for write in wave.writes.iter().filter(|write| write.value.is_some()) {
-            runs.get_mut(write.run as usize).into_iter().for_each(|adds| *adds = true);
+            runs.get_mut(write.last_run()).into_iter().for_each(|adds| *adds = true);
         }
         for (run, adds) in wave.handled.iter().zip(&mut runs).filter(|(_, adds)| **adds) {
             let at_hand = self.unwritten.get(run.seq).map(|it| &**it).or(self.cache.event(run.seq));

@@ -77,7 +77,7 @@ impl Edit<'_> {
     /// Of those whose place in the wave `counts`: what they add, and the size of the events that go.
     pub(super) fn growth_of_runs(&self, wave: &Wave, counts: impl Fn(usize) -> bool) -> Result<(i64, i64)> {
         let (mut bytes, mut events) = (0, 0);
-        for write in wave.writes.iter().filter(|write| counts(write.run as usize)) {
+        for write in wave.writes.iter().filter(|write| counts(write.last_run())) {
             let row = |value: Option<usize>| value.map_or(0, |value| (write.id.len() + value) as i64);
             bytes += row(write.value.as_ref().map(Json::byte_len)) - row(self.stored_bytes(&write.id));
         }

@@ -101,9 +101,8 @@ impl Shard {
     }
 
     pub(super) fn wave(&mut self, call: &mut Call<'_, '_>, wave: &Wave) -> Answer {
-        let mut lookout = self.pacing.lookout(call.space);
         let judged = self.edit_and_stay_open(call.context, call.space, |edit| {
-            edit.header.is_leased_at(wave.epoch).then(|| lookout.judge(edit, wave)).transpose()
+            edit.header.is_leased_at(wave.epoch).then(|| edit.wave(wave)).transpose()
         });
         let judged = match judged {
             Err(Problem::Refused(error)) if error.code == ErrorCode::LimitExceeded => {
@@ -129,7 +128,6 @@ impl Shard {
         self.let_allowed_through(call.context, call.space);
         self.move_line_after(call.context, call.space, wave, verdict);
         if verdict == Some(Verdict::Committed) {
-            self.pacing.note_warning(call.space, lookout, call.context.now.mono);
             self.keep_pace_with(call.context, call.space, wave);
         }
         match verdict {
