@@ -53,4 +53,5 @@ enum Kind {
     Overdrawn(rows::Overdrawn),
     Burden(rows::Burden),
     CutOff(rows::CutOff),
+    Heavy(rows::Heavy),
 }

@@ -4,7 +4,7 @@ use crate::{DocId, Name};
 
 const EVENT_WEIGHT: usize = 128;
 /// A payload without its id and values.
-const PAYLOAD_FRAME: usize = r#"{"id":"","before":,"after":}"#.len();
+const PAYLOAD_FRAME: usize = r#"{"id":"","before":,"after":,"merged":true}"#.len();
 
 /// Some triggers, as far as the weight of their events depends on them.
 #[derive(Clone, Copy, Debug, Default)]

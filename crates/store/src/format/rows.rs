@@ -94,6 +94,8 @@ pub const OVERDRAWN: Family<(), Overdrawn> = Family::new(Data, b'O', "allowance 
 /// Only a space that is nearly full has these two. From version 5.
 pub const BURDEN: Family<(), Burden> = Family::new(Data, b'V', "size of confined programs' events");
 pub const CUT_OFF: Family<(), CutOff> = Family::new(Data, b'C', "list of programs that are cut off");
+/// The same, from version 6.
+pub const HEAVY: Family<(), Heavy> = Family::new(Data, b'H', "list of heavy accounts");
 pub const FAULTS: Family<(), Vec<Fault>> = Family::new(Data, b'x', "list of injected faults");
 
 pub const EVENTS: Family<Seq, Event> = Family::new(Queues, b'e', "event");
@@ -316,7 +318,7 @@ impl super::Row for Overdrawn {}
 /// The part of a space's last count that its confined programs' events take.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Burden {
-    /// Failed and pending ones, and large outcomes.
+    /// Failed and pending ones, and indexes' notes.
     pub events: u64,
     pub deferred: u64,
 }
@@ -328,6 +330,17 @@ impl Burden {
         self.events + self.deferred
     }
 }
+
+/// The confined programs whose accounts are beyond their allowances.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Heavy {
+    /// For one that is full, the bytes that it may grow to.
+    pub programs: BTreeMap<Name, Option<u64>>,
+    /// The bytes of all confined programs' pending events.
+    pub pending: u64,
+}
+
+impl super::Row for Heavy {}
 
 /// The confined programs that are told of no changes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -49,6 +49,9 @@ impl Edit<'_> {
         if self.defer_copies_without_room(&mut firings)? {
             self.check_room_for(Growth::Copies)?;
         }
+        if writes.iter().any(|(_, value)| value.is_some()) {
+            self.check_accounts_of(&mut firings)?;
+        }
         self.check_backlogs_of(&firings, &user, key.as_ref())?;
         for (id, value) in &writes {
             self.write_value(id, value.clone().map(Ok), seq);

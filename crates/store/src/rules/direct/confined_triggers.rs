@@ -70,6 +70,17 @@ impl Edit<'_> {
         Ok(!firings.sharing_a_change().is_empty())
     }
 
+    /// For a client's commit that does more than delete.
+    pub(super) fn check_accounts_of(&mut self, firings: &mut Firings) -> Result<()> {
+        for program in BTreeSet::from_iter(firings.programs()) {
+            if self.has_full_account(program)? {
+                let message = format!("the confined program {program:?} has no room for more events until it has run some");
+                return Err(Problem::refused(ErrorCode::Overloaded, message));
+            }
+        }
+        Ok(())
+    }
+
     /// A confined program's backlog holds writers back only once effects would wait for it too.
     pub(super) fn check_backlogs_of(
         &mut self,

@@ -123,7 +123,10 @@ impl Edit<'_> {
                 return self.queue_marker(&program, Some(seq)).map(|_| true);
             }
             Ok(None) => None,
-            Err(Problem::Malformed(kind)) => self.report_loss(kind).map(|()| None)?,
+            Err(Problem::Malformed(kind)) => {
+                self.fire_timers_without_marker(self.header.seq)?;
+                self.report_loss(kind).map(|()| None)?
+            }
             Err(problem) => return Err(problem),
         };
         let mut triggers = Triggers::default();
@@ -142,7 +145,10 @@ impl Edit<'_> {
                             mark!("a deferred change's events are made in several steps");
                             return Ok(false);
                         }
-                        self.tell(&change, prefix.clone(), program.clone(), commit)?;
+                        match self.is_cut_off(program)? {
+                            true => self.note_miss(program, commit.map_or(0, |(_, seq)| seq.saturating_sub(1)))?,
+                            false => self.tell(&change, prefix.clone(), program.clone(), commit)?,
+                        }
                         at.trigger += 1;
                         pay(owed, program);
                     }

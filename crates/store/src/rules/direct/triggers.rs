@@ -132,7 +132,7 @@ impl Firings {
     }
 
     /// The program and the weight of each.
-    pub(super) fn events<'a>(&'a self, space: &'a Name) -> impl Iterator<Item = (&'a Name, usize)> {
+    pub fn events<'a>(&'a self, space: &'a Name) -> impl Iterator<Item = (&'a Name, usize)> {
         self.fired.iter().flat_map(move |firing| {
             let triggers = firing.triggers.iter();
             triggers
@@ -365,7 +365,7 @@ impl Edit<'_> {
                 .try_for_each(|(prefix, program)| self.tell(&change, prefix, program, None))?;
             deferred.extend(is_deferred.then_some(change));
         }
-        self.note_misses(firings.missed)?;
+        firings.missed.iter().try_for_each(|program| self.note_miss(program, self.before.seq))?;
         self.defer(&deferred, firings.left_out)
     }
 

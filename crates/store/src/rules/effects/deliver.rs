@@ -76,7 +76,8 @@ impl Edit<'_> {
         // All the space's sends to itself would wait behind one, so its holder fails their runs instead.
         let is_behind = source != self.space()
             && !self.header.is_being_deleted()
-            && self.is_behind(&letter.program, limits::PENDING_EVENTS_FOR_EFFECTS);
+            && (self.is_behind(&letter.program, limits::PENDING_EVENTS_FOR_EFFECTS)
+                || self.has_full_account(&letter.program)? && !self.is_cut_off(&letter.program)?);
         Ok(is_behind || !self.has_room_for(Growth::Arrival)?)
     }
 
@@ -174,6 +175,10 @@ impl Edit<'_> {
     /// A result and a rejection are what a handler chose to answer. Any other error may quote whatever it read.
     /// A program that is gone may have been confined, and a retry gives its reply to the next of that name.
     fn as_shown_to(&mut self, program: &Name, outcome: Outcome) -> Result<Outcome> {
+        if self.has_full_account(program)? && self.is_cut_off(program)? {
+            let message = "the send was answered, but the program is cut off and has no room for the answer";
+            return Ok(Err(Box::new(EventError::new(EventErrorCode::LimitExceeded, message))));
+        }
         let code = match &outcome {
             Err(error) if error.code != EventErrorCode::Rejected => error.code,
             _ => return Ok(outcome),
@@ -212,8 +217,8 @@ impl Edit<'_> {
             Some(_) if letter.tenant.is_none() && source != space && self.predates_tenant(date)? => {
                 Some(format!("the space {space:?} has been deleted or given up since this was sent"))
             }
-            // Within the space, a bounce would take as much room as the event.
-            Some(_) if source != space && !self.cut_off_among([program])?.is_empty() => Some(format!(
+            // Within the space, a bounce takes the owner's room, so the account is used up first.
+            Some(_) if self.is_cut_off(program)? && (source != space || self.has_full_account(program)?) => Some(format!(
                 "the confined program \"{space}/{program}\" takes no sends, since its events fill its space"
             )),
             Some(row) if row.program.manifest.streams.contains(stream) => None,

@@ -145,19 +145,20 @@ impl Edit<'_> {
         &mut self,
         program: &Name,
         listed: Option<(u64, Seq)>,
+        mut after: Seq,
     ) -> Result<(u64, Seq)> {
         #[derive(Serialize)]
         struct Shown {
             after: Seq,
             through: Seq,
         }
-        let (mut after, through, counted) = (self.before.seq, self.header.seq, self.counters.events_failed);
+        let (through, counted) = (self.header.seq, self.counters.events_failed);
         let earlier =
             listed.and_then(|(number, start)| Some((number, start, self.get(&FAILURES, &number).ok()??)));
         if let Some((number, start, row)) = &earlier {
             self.unlist_number(&row.failure.id, *number);
             self.forget_outcome(&row.failure.id)?;
-            after = *start;
+            after = after.min(*start);
         }
         let message = format!(
             "the confined program {program:?} has missed changes after seq {after}, since its events fill the space: \

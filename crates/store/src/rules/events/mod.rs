@@ -7,6 +7,7 @@ pub(super) mod hooks;
 pub mod idempotency;
 mod lease;
 mod logs;
+mod lost_markers;
 pub mod outcomes;
 pub mod periods;
 pub mod post;

@@ -127,11 +127,10 @@ impl Edit<'_> {
         (self.header.pending_events, self.header.first_event) = (readable, oldest.unwrap_or(0));
         *self.cache = Default::default();
         let commit_seq = self.next_seq();
+        if self.header.cold.schedule.timers > 0 {
+            self.fire_timers_without_marker(last)?;
+        }
         for seq in lost {
-            // It may have been a marker.
-            if self.header.cold.schedule.timers > 0 {
-                self.fire_due_timers(seq)?;
-            }
             self.conclude(stand_in(self.space(), seq), Err(unreadable_event_error()), commit_seq)?;
         }
         self.revoke().map(|()| true)

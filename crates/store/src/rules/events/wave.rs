@@ -86,7 +86,7 @@ impl Edit<'_> {
             Ok(firings) => firings,
             Err(verdict) => return Ok(Err(verdict)),
         };
-        if let Some(verdict) = self.room_for_wave(wave, firings.weight)? {
+        if let Some(verdict) = self.room_for_wave(wave, &firings)? {
             return Ok(Err(verdict));
         }
         let seqs: Vec<Seq> = wave.handled.iter().map(|handled| handled.seq).collect();
@@ -186,8 +186,7 @@ impl Edit<'_> {
 
     pub(super) fn commit_run(&mut self, handled: &Handled, mut event: Event, seq: Seq) -> Result<()> {
         if is_stand_in(&event) {
-            // It may have been a marker.
-            self.fire_due_timers(event.seq)?;
+            self.fire_timers_without_marker(event.seq)?;
             return self.conclude(event, Err(malformed_row_error(EVENTS.kind)), seq);
         }
         event.hops = handled.nearer_cause.unwrap_or(event.hops);

@@ -3,7 +3,7 @@
 //! A rule says what kind of [`Growth`] it brings. One that says nothing is judged by what it wrote, so none can forget to ask.
 //! `waves` finds the kinds that a wave has.
 
-mod burden;
+mod accounts;
 mod share;
 mod size;
 mod waves;

@@ -1,15 +1,20 @@
 //! Confined programs may take a space only to a share of its limit, so that its owner keeps room.
 //!
-//! No document records its writer, so it is the whole space's size that counts.
+//! No document records its writer, so it is the whole space's size that counts, but for their [accounts](super::accounts).
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewell_model::outbox::Effect;
 use tidewell_model::limits::{CONFINED_SHARE, SPACE_IS_FULL};
-use tidewell_model::wave::{DerivedUpdate, Verdict, Wave, needs_share};
+use tidewell_model::wave::{DerivedUpdate, Verdict, Wave, Write, needs_share};
 use tidewell_model::{ErrorCode, Name, limits, mark};
 
 use super::CountFor;
 use crate::format::rows::Size;
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
+use crate::rules::direct::triggers::Firings;
+use crate::format::encoded_size;
 
 /// Beyond the share, a count begins once this part of the limit has been written.
 const COUNTED_ONE_IN: u64 = 16;
@@ -26,9 +31,10 @@ impl Edit<'_> {
         self.setting.space_bytes / 8 * 7
     }
 
-    /// Whether it is confined, and may add nothing more.
+    /// Whether it is confined, and may take on no new work.
     pub(in crate::rules) fn is_over_share(&mut self, program: &Name) -> Result<bool> {
-        let is_over = self.size()?.counted > self.share() && self.is_confined(program)?;
+        let is_over = self.owners_size()?.counted > self.share() && self.is_confined(program)?
+            || self.is_heavy(program)?;
         self.ask_for_count(CountFor::Room, is_over);
         Ok(is_over)
     }
@@ -53,21 +59,10 @@ impl Edit<'_> {
         Ok(counted > self.ceiling())
     }
 
-    pub(in crate::rules) fn deferred_events_must_wait(&mut self) -> Result<bool> {
-        self.must_wait_beyond(self.ceiling())
-    }
-
-    /// For a request with a `replyTo`.
+    /// For a request with a `replyTo`. Nothing waits for the outbox, which the owner cannot delete.
     pub(in crate::rules) fn answer_must_wait(&mut self, program: &Name) -> Result<bool> {
-        Ok(self.is_over_share(program)? && self.must_wait_beyond(self.share())?)
-    }
-
-    /// Nothing waits but for rows that the owner can delete.
-    fn must_wait_beyond(&mut self, bytes: u64) -> Result<bool> {
         let Size { counted, outbox, .. } = self.size()?;
-        let must_wait = counted - outbox > bytes;
-        self.ask_for_count(CountFor::Room, must_wait);
-        Ok(must_wait)
+        Ok(counted - outbox > self.share() && self.is_over_share(program)?)
     }
 
     /// Else a confined program would be refused by a count from before the owner made room.
@@ -81,7 +76,7 @@ impl Edit<'_> {
 
     /// By the last count.
     pub fn has_share_for(&mut self, bytes: u64) -> Result<bool> {
-        let counted = self.size()?.counted;
+        let counted = self.owners_size()?.counted;
         Ok(counted <= self.share() && counted + bytes <= self.ceiling())
     }
 
@@ -92,28 +87,22 @@ impl Edit<'_> {
         Ok(fits)
     }
 
-    /// For runs that free room. What they leave takes the owner's, which their events did not. No burden counts
-    /// here, however large, since only such runs can make it smaller.
-    fn fits_in_place_of_events(&mut self, bytes: u64) -> Result<bool> {
-        let lasting = self.size()?.counted.saturating_sub(self.burden()?.bytes()) + self.cache.risked_bytes;
-        let fits = bytes == 0 || lasting <= self.share() && lasting + bytes <= self.ceiling();
-        self.cache.risked_bytes += if fits { bytes } else { 0 };
-        Ok(fits)
-    }
-
     /// See [`Self::room_for_wave`].
-    pub(super) fn share_for_wave(&mut self, wave: &Wave, fired: usize) -> Result<Option<Verdict>> {
+    pub(super) fn share_for_wave(&mut self, wave: &Wave, firings: &Firings) -> Result<Option<Verdict>> {
         let Size { counted, written, .. } = self.size()?;
         if counted + written + limits::EDIT_BYTES as u64 <= self.share() {
             return Ok(None);
         }
         let runs = self.confined_runs_that_add(wave)?;
         let mut bytes = 0;
-        if runs.contains(&true) {
-            let (added, events) = self.growth_of_runs(wave, |run| runs.get(run) == Some(&true))?;
-            bytes = (added - events + fired as i64).max(0) as u64;
-            if !(self.fits_share(bytes)? || bytes == 0 && self.fits_in_place_of_events(added.max(0) as u64)?)
-            {
+        if !runs.is_empty() {
+            let added = self.growth_of_runs(wave, |run| runs.contains_key(&run))?.0;
+            bytes = (added + firings.weight as i64).max(0) as u64;
+            let (fits, multiplies) = (bytes == 0 || self.fits_share(bytes)?, self.multiplies(wave, &runs, firings)?);
+            if multiplies && wave.handled.len() > 1 {
+                // The other runs must not fail with it.
+                return Ok(Some(Verdict::TooLarge));
+            } else if multiplies || !fits {
                 mark!("a confined program's run finds no room");
                 return Ok(Some(Verdict::OverShare { for_derived: false }));
             }
@@ -133,9 +122,30 @@ impl Edit<'_> {
         Ok(None)
     }
 
+    /// Whether a program's runs would add to its heavy account. Once it is cut off, any effect may come back as a failure.
+    fn multiplies(&mut self, wave: &Wave, runs: &BTreeMap<usize, Name>, firings: &Firings) -> Result<bool> {
+        for program in BTreeSet::from_iter(runs.values()) {
+            if self.is_heavy(program)? {
+                let (is_cut_off, space) = (self.is_cut_off(program)?, self.space());
+                let stays = |effect: &&Effect| {
+                    is_cut_off
+                        || matches!(effect, Effect::Send { target, letter, .. } if target == space && letter.program == *program)
+                };
+                let is_its = |run| runs.get(&run) == Some(program);
+                let effects = runs.keys().filter(|run| is_its(**run)).flat_map(|run| &wave.handled[*run].effects);
+                let fired = firings.events(space).filter(|(told, _)| *told == program).map(|(_, weight)| weight);
+                let added: usize = effects.filter(stays).map(encoded_size).chain(fired).sum();
+                if added as i64 > self.growth_of_runs(wave, is_its)?.1 {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
     /// False if what fits by the last count must wait for the next.
     pub(in crate::rules) fn may_risk(&mut self, bytes: u64) -> Result<bool> {
-        let (Size { counted, written, .. }, limit) = (self.size()?, self.setting.space_bytes);
+        let (Size { counted, written, .. }, limit) = (self.owners_size()?, self.setting.space_bytes);
         let written = written + self.written_bytes() as u64 + bytes;
         let is_risky = counted + written > self.ceiling();
         let is_due = counted + written > self.share() && written > limit / COUNTED_ONE_IN;
@@ -148,19 +158,22 @@ impl Edit<'_> {
         Ok(may)
     }
 
-    /// By their places in the wave.
-    fn confined_runs_that_add(&mut self, wave: &Wave) -> Result<Vec<bool>> {
-        let mut runs = Vec::from_iter(wave.handled.iter().map(|run| needs_share(&run.outcome, &run.effects)));
-        for write in wave.writes.iter().filter(|write| write.value.is_some()) {
-            runs.get_mut(write.last_run()).into_iter().for_each(|adds| *adds = true);
-        }
-        for (run, adds) in wave.handled.iter().zip(&mut runs).filter(|(_, adds)| **adds) {
-            let at_hand = self.unwritten.get(run.seq).map(|it| &**it).or(self.cache.event(run.seq));
-            let program = match at_hand {
-                Some(event) => Some(event.program.clone()),
-                None => self.stored_event(run.seq)?.map(|event| event.program),
-            };
-            *adds = program.map_or(Ok(false), |program| self.is_confined(&program))?;
+    /// Their programs, by their places in the wave.
+    fn confined_runs_that_add(&mut self, wave: &Wave) -> Result<BTreeMap<usize, Name>> {
+        let writers = BTreeSet::from_iter(wave.writes.iter().filter(|it| it.value.is_some()).map(Write::last_run));
+        let mut runs = BTreeMap::new();
+        for (at, run) in wave.handled.iter().enumerate() {
+            if writers.contains(&at) || needs_share(&run.outcome, &run.effects) {
+                let program = match self.unwritten.get(run.seq).map(|it| &**it).or(self.cache.event(run.seq)) {
+                    Some(event) => Some(event.program.clone()),
+                    None => self.stored_event(run.seq)?.map(|event| event.program),
+                };
+                if let Some(program) = program
+                    && self.is_confined(&program)?
+                {
+                    runs.insert(at, program);
+                }
+            }
         }
         Ok(runs)
     }

@@ -7,7 +7,7 @@
 use tidewell_model::mark;
 use tidewell_model::storage::{Scan, Table};
 
-use super::burden::Burdens;
+use super::accounts::Accounts;
 use crate::format::rows::{
     CHANGES, DEFERRED_CHANGES, DEFERRED_TRIGGERS, DEFERRED_TURNS, LOGS, OUTBOX, OVERDRAWN, REQUESTS, SIZE,
     Size,
@@ -25,8 +25,8 @@ const COST_OF_A_ROW: usize = 1_000;
 /// A space may write at least this beyond its limit before it has to wait for a count.
 const LEAST_LEAD: u64 = 4 << 20;
 
-/// Failing programs are cut off well before this, but still get replies and their own space's sends.
-const MOST_LIMITS_EXCUSED: u64 = 2;
+/// Accounts stop growing before this. It guards the disk if a great many fill in turn.
+const MOST_LIMITS_EXCUSED: u64 = 4;
 
 /// Why a space is to be counted, the least urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,7 +49,7 @@ pub struct Count {
     bytes: u64,
     /// See [`Size::outbox`].
     waiting: u64,
-    burdens: Burdens,
+    accounts: Accounts,
     /// What had been written before the count began.
     written: Option<u64>,
 }
@@ -62,7 +62,7 @@ impl Edit<'_> {
         Ok(self.cache.size.unwrap_or_default())
     }
 
-    /// Without the confined programs' [burden](super::burden).
+    /// Without the confined programs' [accounts](super::accounts).
     pub(super) fn owners_size(&mut self) -> Result<Size> {
         let (size, burden) = (self.size()?, self.burden()?);
         let excused = burden.bytes().min(self.setting.space_bytes.saturating_mul(MOST_LIMITS_EXCUSED));
@@ -99,7 +99,7 @@ impl Edit<'_> {
     /// After a restore, the last count says nothing. Events that waited must not fail by it.
     pub(in crate::rules) fn forget_count(&mut self) -> Result<()> {
         let Size { counted, written, .. } = self.size()?;
-        self.end_burden()?;
+        self.end_accounts()?;
         self.set_size(Size { written: counted + written, ..Size::default() });
         self.ask_for_count(CountFor::Limit, true);
         Ok(())
@@ -180,22 +180,19 @@ impl Edit<'_> {
                     let bytes = if is_free { 0 } else { (key.len() + row.len()) as u64 };
                     count.bytes += bytes;
                     count.waiting += waits.map_or(0, |_| bytes);
-                    count.burdens.deferred += deferred.map_or(0, |_| bytes);
-                    count.burdens.add(self.stored.space, table, own_key, row, bytes);
+                    count.accounts.deferred += deferred.map_or(0, |_| bytes);
+                    count.accounts.charge(table, own_key, row, bytes);
                     budget = budget.saturating_sub(row.len().max(COST_OF_A_ROW));
                     count.cursor = (budget == 0).then(|| key.to_vec());
                     budget > 0
                 },
             )?;
-            self.attribute_changes(&mut count.burdens)?;
+            let burden = self.burden_so_far(&mut count.accounts)?;
             if count.cursor.is_some() {
-                if had_room
-                    && count.bytes > limit
-                    && count.bytes - limit > self.weigh(&count.burdens)?.0.bytes()
-                {
+                if had_room && count.bytes.saturating_sub(burden) > limit {
                     // It is full, whatever the rest holds.
                     self.set_size(Size { counted: count.bytes, outbox: count.waiting, ..size });
-                    self.set_burden(&count.burdens)?;
+                    self.store_accounts(&mut count.accounts)?;
                 }
                 return Ok(Some(count));
             }
@@ -204,13 +201,13 @@ impl Edit<'_> {
         mark!("a space's size has been counted");
         (self.header.unsaved_growth, self.cache.risked_bytes) = (0, 0);
         if count.bytes <= self.share() {
-            self.end_burden()?;
+            self.end_accounts()?;
         }
         self.set_size(Size {
             counted: count.bytes,
             outbox: count.waiting,
             written: written.saturating_sub(written_before),
         });
-        self.set_burden(&count.burdens).map(|()| None)
+        self.store_accounts(&mut count.accounts).map(|()| None)
     }
 }

@@ -8,6 +8,7 @@ use crate::format::encoded_size;
 use crate::format::rows::GRAPH;
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
+use crate::rules::direct::triggers::Firings;
 
 /// A wave that adds less never waits for a count.
 const NOTABLE_BYTES: i64 = 64 << 10;
@@ -15,14 +16,14 @@ const REOPEN_EVERY: Millis = 1_000;
 
 impl Edit<'_> {
     /// The verdict on a wave that lacks room. One that is to wait gets an error, and its holder sends it again.
-    pub(in crate::rules) fn room_for_wave(&mut self, wave: &Wave, fired: usize) -> Result<Option<Verdict>> {
+    pub(in crate::rules) fn room_for_wave(&mut self, wave: &Wave, firings: &Firings) -> Result<Option<Verdict>> {
         self.needing_no_room();
         if wave.handled.iter().any(|run| run.lacked_room) && !self.is_full()? {
             let waits = Verdict::LacksDisk { for_derived: false };
             return Ok(Some(if self.setting.lacks_disk { waits } else { Verdict::HasRoom }));
         }
         if !self.is_full()?
-            && let Some(verdict) = self.share_for_wave(wave, fired)?
+            && let Some(verdict) = self.share_for_wave(wave, firings)?
         {
             return Ok(Some(verdict));
         }
@@ -33,7 +34,7 @@ impl Edit<'_> {
         let (mut by_runs, derived) = (0, self.growth_of_derived(&wave.derived));
         if wave.has_runs_that_add() {
             let (added, events) = self.growth_of_runs(wave, |_| true)?;
-            by_runs = added - events + fired as i64;
+            by_runs = added - events + firings.weight as i64;
             match self.lack(Growth::Runs(by_runs))? {
                 Some(Lack::Size | Lack::Share) => return Ok(Some(Verdict::Full)),
                 Some(Lack::Disk) => return Ok(Some(Verdict::LacksDisk { for_derived: false })),
