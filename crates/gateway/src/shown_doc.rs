@@ -1,8 +1,37 @@
 //! A document as reads and watches show it.
 
+use std::borrow::Cow;
+
 use serde::Serialize;
 use tidewell_model::load::Versioned;
-use tidewell_model::{DocId, Json, Seq};
+use tidewell_model::{DocId, EventError, EventErrorCode, Json, Seq};
+
+use crate::auth::{Claims, Right};
+
+const UNTOLD: &str = "the program has failed; a token with `operate`, or that may read the whole space, is told why";
+
+/// How much a client is told of an error of a derived value, index or query, which may quote any document.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Disclosure {
+    Code,
+    All,
+}
+
+impl Disclosure {
+    pub fn to(claims: &Claims) -> Self {
+        let sees_all =
+            claims.has_any(Right::Operate) || claims.has_any(Right::Deploy) || claims.require(Right::Read, "").is_ok();
+        if sees_all { Self::All } else { Self::Code }
+    }
+
+    /// A rejection is what a program chose to answer, and without a handler nothing has been read.
+    pub fn of(self, error: &EventError) -> Cow<'_, EventError> {
+        match (self, error.code) {
+            (Self::All, _) | (_, EventErrorCode::Rejected | EventErrorCode::NoHandler) => Cow::Borrowed(error),
+            (Self::Code, code) => Cow::Owned(EventError::new(code, UNTOLD)),
+        }
+    }
+}
 
 #[derive(Serialize)]
 pub struct ShownDoc<'a> {
@@ -15,12 +44,12 @@ pub struct ShownDoc<'a> {
 }
 
 impl<'a> ShownDoc<'a> {
-    pub fn new(id: &'a DocId, doc: Option<&'a Versioned>) -> Self {
+    pub fn new(id: &'a DocId, doc: Option<&'a Versioned>, disclosure: Disclosure) -> Self {
         Self {
             id,
             version: doc.map_or(0, |doc| doc.version),
             value: doc.and_then(|doc| doc.value.as_ref().ok()),
-            error: doc.and_then(|doc| doc.value.as_ref().err()).map(|error| error.to_json()),
+            error: doc.and_then(|doc| doc.value.as_ref().err()).map(|error| disclosure.of(error).to_json()),
         }
     }
 }

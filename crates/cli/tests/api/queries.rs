@@ -97,7 +97,7 @@ async fn users_who_watch_one_query_get_their_own_results_and_errors_once_it_read
     );
     let (mut sockets, users) = (Vec::new(), ["ada", "bob", "eve"]);
     for user in users {
-        let token = space.token(&["--space", &space.name, "--user", user, "--can", "query"]);
+        let token = space.token(&["--space", &space.name, "--user", user, "--can", "query,read"]);
         let mut socket = Client::new(&space.cluster.urls(), &token).unwrap().connect(0).await.unwrap();
         let watch = json!({ "space": space.name, "program": "p", "query": "q" });
         socket.send(&json!({ "id": 1, "watch": watch })).await.unwrap();
@@ -110,5 +110,44 @@ async fn users_who_watch_one_query_get_their_own_results_and_errors_once_it_read
             let shown = format!("{:?}", socket.receive().await.unwrap().docs[0]);
             assert!(shown.contains(if mode == "shared" { "anyone" } else { user }), "{mode}: {shown}");
         }
+    }
+}
+
+#[tokio::test]
+async fn an_error_quotes_no_document_to_a_token_that_may_not_read_them_all() {
+    let space = Space::running(
+        "indexes: { by: { prefix: 'issues/', key: (it) => [it.team], sum: (it) => it.cost } },
+         derive: { total: (ctx) => ctx.index('by').sum(['eng']) },
+         query: {
+             total: (ctx) => ctx.index('by').sum(['eng']),
+             own(ctx) { throw new Error(ctx.get('issues/severance').cost) },
+             refuse: (ctx) => ctx.reject('not_yours'),
+         },
+         on: { total: (ctx) => ctx.get('@p/total'), own() { throw new Error('a title is required') } }",
+    );
+    space.put("issues/severance", json!({ "team": "hr", "cost": "95000 EUR" }));
+    for (rights, is_told) in [("query,post,read:@p/", false), ("query,post,read", true)] {
+        let user = space.as_user("ada", rights);
+        let mut shown = vec![
+            user.send("POST programs/p/queries/total", "null").is(422).to_string(),
+            user.send("POST programs/p/queries/own", "null").is(422).to_string(),
+            user.get("docs/@p/total").is(422).to_string(),
+            user.get("docs?prefix=@p/").is(200).to_string(),
+            user.send("POST read", json!({ "ids": ["@p/total"] })).is(200).to_string(),
+            user.post("total", 1).is(422).to_string(),
+        ];
+        let token = space.token(&["--space", &space.name, "--user", "ada", "--can", rights]);
+        let mut socket = Client::new(&space.cluster.urls(), &token).unwrap().connect(0).await.unwrap();
+        let query = json!({ "space": space.name, "program": "p", "query": "total" });
+        for (id, watch) in [(1, query), (2, json!({ "space": space.name, "ids": ["@p/total"] }))] {
+            socket.send(&json!({ "id": id, "watch": watch })).await.unwrap();
+            shown.push(format!("{:?}", socket.receive().await.unwrap().docs[0]));
+        }
+        for text in shown {
+            assert!(text.contains("handler_threw") && text.contains("95000 EUR") == is_told, "{rights}: {text}");
+            assert!(is_told || !text.contains("severance"), "{text}");
+        }
+        assert_eq!(user.send("POST programs/p/queries/refuse", "null").is(422)["error"]["reason"], "not_yours");
+        assert!(user.post("own", 1).is(422).to_string().contains("a title is required"));
     }
 }

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use super::{Answer, Scope, name};
 use crate::auth::Right;
 use crate::calls::wrong_response;
+use crate::shown_doc::Disclosure;
 use crate::http::{JSON, Reply, Upload, bad_request, decode, parse_param, query_params, reply_of};
 
 const FIRST_SLICE: Duration = Duration::from_millis(500);
@@ -61,7 +62,7 @@ pub async fn post(scope: &Scope<'_>, program: &str, stream: &str, body: &mut Upl
         Some((Ok(_), _)) => StatusCode::OK,
         Some((Err(_), _)) => StatusCode::UNPROCESSABLE_ENTITY,
     };
-    Ok(status_reply(code, &status, None))
+    Ok(status_reply(code, &as_disclosed(scope, status), None))
 }
 
 async fn ask_unless_flooding(scope: &Scope<'_>, post: Request, ticket: Ticket) -> Result<Response, ApiError> {
@@ -93,7 +94,7 @@ pub async fn get(scope: &Scope<'_>, id: &str) -> Answer {
     let request = Request::Event { id: decode(id)?.parse()?, only_for: only_for(scope), wait: 0 };
     let status = event_status(scope.ask(request).await?)?;
     let cause = (status.cause != Cause::NONE).then(|| status.cause.shown(&status.id));
-    Ok(status_reply(StatusCode::OK, &wait_for(scope, status, until).await, cause.as_ref()))
+    Ok(status_reply(StatusCode::OK, &as_disclosed(scope, wait_for(scope, status, until).await), cause.as_ref()))
 }
 
 /// An empty body is the payload `null`.
@@ -118,6 +119,16 @@ async fn wait_for(scope: &Scope<'_>, mut status: EventStatus, until: Instant) ->
             Ok(Err(error)) if error.code.is_retryable() => sleep(RETRY_PAUSE).await,
             Ok(Err(_)) | Err(_) => break,
         }
+    }
+    status
+}
+
+/// A handler answers for what it throws itself, but not for an error that it has read.
+fn as_disclosed(scope: &Scope<'_>, mut status: EventStatus) -> EventStatus {
+    if let Some((Err(error), _)) = &mut status.finished
+        && error.follows_a_failed_read()
+    {
+        **error = Disclosure::to(scope.claims).of(error).into_owned();
     }
     status
 }

@@ -9,6 +9,7 @@ use super::{Answer, Scope, name, ok};
 use crate::auth::{Claims, Right};
 use crate::calls::wrong_response;
 use crate::http::{Upload, json_reply};
+use crate::shown_doc::Disclosure;
 
 #[derive(Serialize)]
 #[serde(tag = "status", rename_all = "lowercase")]
@@ -27,7 +28,8 @@ pub async fn ask(scope: &Scope<'_>, program: &str, query: &str, body: &mut Uploa
     Ok(match docs.docs.pop().and_then(|(_, found)| found).ok_or_else(wrong_response)?.value {
         Ok(result) => ok(&Shown::Done { seq, result }),
         Err(error) => {
-            json_reply(StatusCode::UNPROCESSABLE_ENTITY, &Shown::Failed { seq, error: error.to_json() })
+            let error = Disclosure::to(scope.claims).of(&error).to_json();
+            json_reply(StatusCode::UNPROCESSABLE_ENTITY, &Shown::Failed { seq, error })
         }
     })
 }

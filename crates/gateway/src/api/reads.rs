@@ -19,7 +19,7 @@ use crate::http::{
     JSON, Reply, Upload, bad_request, error_reply_with, page_limit, parse_object, parse_param, query_params,
     reply_of,
 };
-use crate::shown_doc::ShownDoc;
+use crate::shown_doc::{Disclosure, ShownDoc};
 
 const READ_IDS: usize = limits::COMMIT_DOCS;
 const READ_BODY_BYTES: usize = 2 << 20;
@@ -35,9 +35,10 @@ struct Shown<'a> {
     snapshot: Option<String>,
 }
 
-impl<'a> From<&'a Docs> for Shown<'a> {
-    fn from(docs: &'a Docs) -> Self {
-        let show = |(id, doc): &'a (DocId, Option<Versioned>)| ShownDoc::new(id, doc.as_ref());
+impl<'a> Shown<'a> {
+    fn new(scope: &Scope<'_>, docs: &'a Docs) -> Self {
+        let disclosure = Disclosure::to(scope.claims);
+        let show = |(id, doc): &'a (DocId, Option<Versioned>)| ShownDoc::new(id, doc.as_ref(), disclosure);
         Self { seq: docs.seq, docs: docs.docs.iter().map(show).collect(), next: None, snapshot: None }
     }
 }
@@ -50,7 +51,7 @@ pub async fn get(scope: &Scope<'_>, id: Option<&str>) -> Answer {
     };
     let reply = match value {
         Ok(value) => reply_of(StatusCode::OK, JSON, value.into_bytes().into()),
-        Err(cause) => derived_error_reply(&id, &cause),
+        Err(cause) => derived_error_reply(&id, &Disclosure::to(scope.claims).of(&cause)),
     };
     read_version(scope, &id, version, reply)
 }
@@ -76,7 +77,7 @@ pub async fn list(scope: &Scope<'_>) -> Answer {
     }
     check_room(scope, &docs)?;
     let next = docs.docs.last().filter(|_| docs.more).map(|(id, _)| id);
-    Ok(ok(&Shown { next: Some(next), snapshot: pin.map(|pin| pin.to_string()), ..Shown::from(&docs) }))
+    Ok(ok(&Shown { next: Some(next), snapshot: pin.map(|pin| pin.to_string()), ..Shown::new(scope, &docs) }))
 }
 
 async fn list_pinned(
@@ -116,7 +117,7 @@ pub async fn read(scope: &Scope<'_>, body: &mut Upload<'_>) -> Answer {
     let ids = read_ids(scope, Right::Read, body).await?;
     let docs = scope.select(Selection::Ids(ids)).await?;
     check_room(scope, &docs)?;
-    Ok(ok(&Shown::from(&docs)))
+    Ok(ok(&Shown::new(scope, &docs)))
 }
 
 fn check_room(scope: &Scope<'_>, docs: &Docs) -> Result<(), ApiError> {

@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::task::{Poll, Waker};
 
-use bytes::Bytes;
 use tidewell_model::feed::Holder;
 use tidewell_model::load::Versioned;
 use tidewell_model::request::QueryCall;
@@ -20,7 +19,7 @@ use super::bounds::Bounds;
 use super::goals::Goals;
 use super::hub::{Counts, overloaded};
 use super::query_memory::{HeldResult, Need, QueryMemory, Usage};
-use super::topic::{Entry, Update};
+use super::topic::{DocText, Entry, Update};
 
 const WATCH_BYTES: usize = 1_024;
 /// An order asks for watches that count for this much. The holder's thread does nothing else while it takes one.
@@ -30,7 +29,7 @@ pub type GroupId = (Name, Tenant);
 
 /// A result that its watcher may not have been sent.
 struct Unsent {
-    text: Bytes,
+    text: DocText,
     digest: Digest,
     /// The same for all watches that share the text.
     number: u64,

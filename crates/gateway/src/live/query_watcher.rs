@@ -14,6 +14,7 @@ use super::subscriber::RETRY_PAUSE;
 use super::watcher::{Framing, ROOM_RETRY, hold_rendered};
 use super::{PATIENCE, Reach, explain, out_of_touch};
 use crate::Gateway;
+use crate::shown_doc::Disclosure;
 
 pub struct QueryWatcher {
     gateway: Arc<Gateway>,
@@ -22,6 +23,7 @@ pub struct QueryWatcher {
     issued: Option<Issued>,
     /// Known once the store has admitted the watcher.
     tenant: Option<Tenant>,
+    disclosure: Disclosure,
 }
 
 impl QueryWatcher {
@@ -30,9 +32,10 @@ impl QueryWatcher {
         space: Name,
         call: QueryCall,
         issued: Option<Issued>,
+        disclosure: Disclosure,
     ) -> Result<Self, ApiError> {
         let id = gateway.watches.queries().lock().add(&space, call)?;
-        Ok(Self { gateway: gateway.clone(), id, space, issued, tenant: None })
+        Ok(Self { gateway: gateway.clone(), id, space, issued, tenant: None, disclosure })
     }
 
     pub fn reach(&self) -> Reach {
@@ -55,7 +58,7 @@ impl QueryWatcher {
                     return Err(Box::pin(explain(&self.gateway.calls, &self.space, self.issued, error)).await);
                 }
             };
-            match hold_rendered(&self.gateway, &self.space, tenant, &update, framing) {
+            match hold_rendered(&self.gateway, &self.space, tenant, &update, (framing, self.disclosure)) {
                 Err(_) if !patience.is_zero() => patience = patience.saturating_sub(ROOM_RETRY),
                 held => return held.inspect(|_| queries.lock().on_told(self.id, update.seq, digest)),
             }

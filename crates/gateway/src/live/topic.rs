@@ -13,7 +13,7 @@ use tidewell_model::watch::Target;
 use tidewell_model::{ApiError, DocId, ErrorCode, Seq, Tenant, limits, mark};
 
 use super::goals::Goals;
-use crate::shown_doc::ShownDoc;
+use crate::shown_doc::{Disclosure, ShownDoc};
 
 const ENTRY_BYTES: usize = 96;
 const TARGET_BYTES: usize = 176;
@@ -25,13 +25,34 @@ pub type ReaderId = u64;
 pub struct Entry {
     /// 0 if it is absent.
     version: Seq,
-    pub text: Bytes,
+    pub text: DocText,
+}
+
+#[derive(Clone, PartialEq, Eq)]
+pub struct DocText {
+    whole: Bytes,
+    /// For an error, with only its code.
+    brief: Option<Box<Bytes>>,
+}
+
+impl DocText {
+    pub fn len(&self) -> usize {
+        self.whole.len() + self.brief.as_ref().map_or(0, |text| text.len())
+    }
+
+    pub fn with(&self, disclosure: Disclosure) -> &[u8] {
+        self.brief.as_deref().filter(|_| disclosure == Disclosure::Code).unwrap_or(&self.whole)
+    }
 }
 
 impl Entry {
     pub fn new(id: &DocId, doc: Option<&Versioned>) -> Self {
-        let text = serde_json::to_vec(&ShownDoc::new(id, doc)).expect("a document is plain JSON");
-        Self { version: doc.map_or(0, |doc| doc.version), text: text.into_boxed_slice().into() }
+        let render = |disclosure| -> Bytes {
+            let text = serde_json::to_vec(&ShownDoc::new(id, doc, disclosure)).expect("a document is plain JSON");
+            text.into_boxed_slice().into()
+        };
+        let brief = doc.filter(|doc| doc.value.is_err()).map(|_| Box::new(render(Disclosure::Code)));
+        Self { version: doc.map_or(0, |doc| doc.version), text: DocText { whole: render(Disclosure::All), brief } }
     }
 
     pub fn memory(&self) -> usize {
@@ -43,7 +64,7 @@ impl Entry {
 pub struct Update {
     pub seq: Seq,
     pub reset: bool,
-    pub docs: Arc<[Bytes]>,
+    pub docs: Arc<[DocText]>,
 }
 
 impl Update {

@@ -15,6 +15,7 @@ use super::hub::TopicId;
 use super::topic::{ReaderId, Update};
 use super::{PATIENCE, Reach, explain};
 use crate::Gateway;
+use crate::shown_doc::Disclosure;
 
 /// How long a stream or a WebSocket stays silent at most, so that both ends and any proxy know that it lives.
 pub const HEARTBEAT: Duration = Duration::from_secs(3);
@@ -35,6 +36,7 @@ pub struct Watcher {
     issued: Option<Issued>,
     topic: TopicId,
     reader: ReaderId,
+    disclosure: Disclosure,
 }
 
 impl Watcher {
@@ -44,9 +46,10 @@ impl Watcher {
         space: Name,
         targets: Arc<[Target]>,
         issued: Option<Issued>,
+        disclosure: Disclosure,
     ) -> Result<Self, ApiError> {
         let (topic, reader) = gateway.watches.0.lock().join(&space, (issued.map(Issued::tenant), targets))?;
-        Ok(Self { gateway: gateway.clone(), space, issued, topic, reader })
+        Ok(Self { gateway: gateway.clone(), space, issued, topic, reader, disclosure })
     }
 
     /// The one list that equal watches share, and that is charged for.
@@ -75,7 +78,7 @@ impl Watcher {
                     return Err(Box::pin(explain(&self.gateway.calls, &self.space, self.issued, error)).await);
                 }
             };
-            match hold_rendered(&self.gateway, &self.space, tenant, &update, framing) {
+            match hold_rendered(&self.gateway, &self.space, tenant, &update, (framing, self.disclosure)) {
                 Err(_) if !patience.is_zero() => patience = patience.saturating_sub(ROOM_RETRY),
                 held => return held,
             }
@@ -98,19 +101,19 @@ pub(super) fn hold_rendered(
     space: &Name,
     tenant: Tenant,
     update: &Update,
-    framing: Framing,
+    form: (Framing, Disclosure),
 ) -> Result<Bytes, ApiError> {
-    let bytes = FRAMING_BYTES + update.docs.iter().map(|text| text.len() + 1).sum::<usize>();
+    let bytes = FRAMING_BYTES + update.docs.iter().map(|text| text.with(form.1).len() + 1).sum::<usize>();
     let text = gateway
         .memory
         .account(space)
         .of(Some(tenant))
-        .hold_made(bytes, || render(tenant, update, framing, bytes))?;
+        .hold_made(bytes, || render(tenant, update, form, bytes))?;
     gateway.metrics.count_update(update.reset);
     Ok(text)
 }
 
-fn render(tenant: Tenant, Update { seq, reset, docs }: &Update, framing: Framing, bytes: usize) -> Vec<u8> {
+fn render(tenant: Tenant, Update { seq, reset, docs }: &Update, (framing, disclosure): (Framing, Disclosure), bytes: usize) -> Vec<u8> {
     let mut text = Vec::with_capacity(bytes);
     let tenant = if *reset && tenant != 0 { format!(r#""tenant":{tenant},"#) } else { String::new() };
     let head = match framing {
@@ -121,7 +124,7 @@ fn render(tenant: Tenant, Update { seq, reset, docs }: &Update, framing: Framing
     };
     head.expect("writing to memory succeeds");
     for doc in docs.iter() {
-        text.extend_from_slice(doc);
+        text.extend_from_slice(doc.with(disclosure));
         text.push(b',');
     }
     text.pop_if(|last| *last == b',');

@@ -20,6 +20,7 @@ use super::wire::{self, OwnedHead, Parsed, Wish};
 use crate::api::queries::require_query;
 use crate::auth::{Claims, unauthorized};
 use crate::http::{Head, bad_request, json_reply};
+use crate::shown_doc::Disclosure;
 use crate::live::{Framing, QueryWatcher, Reach, Watcher, require_rights};
 use crate::{Gateway, api};
 
@@ -82,6 +83,7 @@ enum Subject {
 }
 
 struct Watched {
+    disclosure: Disclosure,
     space: Name,
     subject: Subject,
     /// `None` while only the admin has had it, and has named no tenant.
@@ -102,6 +104,9 @@ impl Watched {
                 claims.require_space(&self.space)?;
                 require_query(claims, &call.program, &call.name)?;
             }
+        }
+        if Disclosure::to(claims) < self.disclosure {
+            return Err(ApiError::new(ErrorCode::Forbidden, "the token may not see this watch's errors: watch again"));
         }
         self.unchecked = claims.issued();
         match self.unchecked.map(Issued::tenant) {
@@ -302,19 +307,20 @@ impl<'a> Session<'a> {
         subject: Subject,
     ) -> Result<(), ApiError> {
         let issued = api::issued(claims, tenant, false)?;
-        let mut watched = Watched { space: space.clone(), subject, tenant, unchecked: None };
+        let disclosure = Disclosure::to(claims);
+        let mut watched = Watched { space: space.clone(), subject, tenant, unchecked: None, disclosure };
         watched.admit(claims)?;
         self.watches.check_room(MAX_WATCHES, "watches")?;
         let watcher = match &mut watched.subject {
             Subject::Targets(targets) => {
-                let watcher = Watcher::new(self.gateway, space, targets.clone(), issued)?;
+                let watcher = Watcher::new(self.gateway, space, targets.clone(), issued, disclosure)?;
                 *targets = watcher.targets();
                 Source::Targets(watcher)
             }
             Subject::Query(call) => {
                 // It asks the store before it runs anything.
                 watched.unchecked = None;
-                Source::Query(Box::new(QueryWatcher::new(self.gateway, space, (**call).clone(), issued)?))
+                Source::Query(Box::new(QueryWatcher::new(self.gateway, space, (**call).clone(), issued, disclosure)?))
             }
         };
         self.await_update(id, watched, watcher);

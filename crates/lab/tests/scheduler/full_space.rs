@@ -292,8 +292,7 @@ fn a_confined_index_that_has_waited_for_room_misses_no_change() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the notes of a burst refuse the owner")]
-fn known_issue_a_burst_under_confined_indexes_fills_the_space_for_a_while() {
+fn the_notes_of_a_burst_under_confined_indexes_take_none_of_the_owners_room() {
     let mut world = beside_indexes_beyond_their_share();
     world.put("docs/new", 100);
     world.run_for(5_000);
@@ -306,7 +305,7 @@ fn known_issue_a_burst_under_confined_indexes_fills_the_space_for_a_while() {
     let refused = (0..300).filter(|_| !is_accepted(&mut world)).count();
     world.run_for(30_000);
     assert!(is_accepted(&mut world));
-    assert_eq!(refused, 0, "known issue: the notes of a burst refuse the owner");
+    assert_eq!(refused, 0);
 }
 
 #[test]

@@ -12,7 +12,7 @@ pub struct EventError {
     pub message: String,
     /// The program's stack, in the source's own line numbers.
     pub stack: Option<String>,
-    /// What `ctx.reject` was given.
+    /// What `ctx.reject` was given. For what a handler has thrown, the failed value or index that it had read.
     pub reason: Option<Text>,
     pub data: Option<Json>,
 }
@@ -20,6 +20,11 @@ pub struct EventError {
 impl EventError {
     pub fn new(code: EventErrorCode, message: impl Into<String>) -> Self {
         Self { code, message: message.into(), stack: None, reason: None, data: None }
+    }
+
+    /// Whether a handler has thrown it after it read another's error, which it may quote.
+    pub fn follows_a_failed_read(&self) -> bool {
+        self.code == EventErrorCode::HandlerThrew && self.reason.is_some()
     }
 
     pub fn byte_len(&self) -> usize {
@@ -47,7 +52,7 @@ impl EventError {
             message: &self.message,
             retryable: false,
             stack: self.stack.as_deref(),
-            reason: self.reason.as_deref(),
+            reason: self.reason.as_deref().filter(|_| !self.follows_a_failed_read()),
             data: self.data.as_ref(),
         })
     }

@@ -30,6 +30,8 @@ pub struct Documents {
     answer: Answer,
     sent: usize,
     shows_ids: bool,
+    /// The first derived value or index that has given the run an error.
+    pub failed: Option<DocId>,
 }
 
 impl Documents {
@@ -132,6 +134,9 @@ impl Run {
         letters.held_bytes = self.output_bytes + self.views.held_bytes();
         let mut answer = letters.ask(question).map_err(|_| Refusal::Blocked)?;
         self.job.hide_errors_of_others(&mut answer);
+        if let Some((id, _)) = answer.iter().find(|(_, value)| matches!(value, Some(Err(_)))) {
+            self.documents.failed.get_or_insert_with(|| id.clone());
+        }
         Ok(answer)
     }
 

@@ -3,9 +3,10 @@
 use tidewell_model::backup::{PutBack, RestoreStep};
 use tidewell_model::bounds::{BoundsChange, Can};
 use tidewell_model::event::{Event, Failure, LogLevel, LogLine};
-use tidewell_model::outbox::Letter;
+use tidewell_model::outbox::{Effect, Letter};
 use tidewell_model::request::{Commit, Refusal, Request, Response};
 use tidewell_model::storage::Table;
+use tidewell_model::version::SIXTH;
 use tidewell_model::wave::{DerivedUpdate, Handled, Verdict};
 use tidewell_model::{DocId, ErrorCode, EventErrorCode};
 
@@ -271,8 +272,13 @@ fn an_index_of_a_full_space_may_always_lower_its_totals() {
 
 fn with_confined_triggers() -> World {
     let mut world = limited(Mode::Warm);
+    finalize(&mut world);
     confine(&mut world, "q", &["d", "do", "doc"]);
     world
+}
+
+fn finalize(world: &mut World) {
+    world.drive(|shard, context| shard.raise_version(context, SIXTH));
 }
 
 fn confine(world: &mut World, program: &str, prefixes: &[&str]) {
@@ -284,7 +290,7 @@ fn confine(world: &mut World, program: &str, prefixes: &[&str]) {
 }
 
 #[test]
-fn confined_triggers_make_no_copies_in_the_last_eighth_of_a_space() {
+fn confined_triggers_get_their_events_in_the_last_eighth_of_a_space_and_take_none_of_it() {
     let world = &mut with_confined_triggers();
     world.put("a", "big/0", &text(LIMIT * 9 / 10));
     world.put("a", "doc", "1");
@@ -292,9 +298,7 @@ fn confined_triggers_make_no_copies_in_the_last_eighth_of_a_space() {
     world.pass(3_000);
     assert!(takes_a_write(world, "doc", LIMIT / 30));
     world.pass(3_000);
-    assert!(world.pending("a").is_empty() && takes_a_write(world, "other", 1));
-    empty(world);
-    assert_eq!(world.pending("a").len(), 3);
+    assert!(world.pending("a").len() == 3 && takes_a_write(world, "other", 1));
 }
 
 fn stored_bytes(world: &World) -> usize {
@@ -418,14 +422,17 @@ fn a_dismissal_takes_away_no_missed_changes_that_its_failure_did_not_show() {
 
 /// No event runs until the owner is refused, as if the executors were down.
 #[test]
-fn events_that_only_wait_to_run_get_writers_refused_in_the_end_and_cut_no_program_off() {
+fn events_that_only_wait_to_run_get_only_their_writers_refused_in_the_end_and_cut_no_program_off() {
     for (programs, own) in [(1, 0), (2, LIMIT * 4 / 5), (20, 0)] {
         let world = &mut with_confined_triggers();
         world.put("a", "own", &text(own));
         (0..programs).for_each(|number| confine(world, &format!("sound{number}"), &["table"]));
         let taken = (0..200).take_while(|round| takes_a_write(world, "table", LIMIT / 30 + round)).count();
         assert!(cut_offs(world).is_empty(), "{programs}");
-        assert!((2 * LIMIT..4 * LIMIT).contains(&stored_bytes(world)), "{programs}");
+        assert!((3 * LIMIT..4 * LIMIT).contains(&stored_bytes(world)), "{programs}");
+        let firing = Request::Commit(commit(&[("table", Some("1"))]));
+        assert_eq!(code_of(world.call("a", firing)), ErrorCode::Overloaded);
+        assert!(takes_a_write(world, "other", 1));
         let mut told = 0;
         for _ in 0..2_000 {
             told += run_all(world).len();
@@ -465,22 +472,99 @@ fn a_confined_trigger_that_writes_works_off_a_backlog_that_nearly_fills_the_spac
 }
 
 #[test]
-#[should_panic(expected = "a run got Full")]
-fn known_issue_a_backlog_that_fills_the_space_fails_its_own_runs() {
+fn a_backlog_that_fills_its_account_fails_no_run() {
     work_off_a_backlog_of(4 * LIMIT);
 }
 
 #[test]
-#[should_panic(expected = "known issue: a sound program is cut off")]
-fn known_issue_sound_programs_that_share_changes_are_cut_off_in_the_last_eighth_of_a_space() {
+fn sound_programs_that_share_changes_hear_of_all_in_the_last_eighth_of_a_space() {
     let world = &mut with_confined_triggers();
     ["one", "other"].into_iter().for_each(|program| confine(world, program, &["table"]));
     world.put("a", "own", &text(LIMIT * 88 / 100));
+    let mut told = 0;
     for round in 0..40 {
         assert!(takes_a_write(world, "table", LIMIT / 20 + round));
-        run_all(world);
+        told += run_all(world).len();
     }
-    assert!(cut_offs(world).is_empty(), "known issue: a sound program is cut off");
+    world.pass(3_000);
+    assert_eq!((told + run_all(world).len(), cut_offs(world)), (80, vec![]));
+}
+
+fn judge_run(world: &mut World, program: &str, effects: Vec<Effect>, writes: &[(&str, &str)]) -> Verdict {
+    let event = world.pending("a").into_iter().find(|event| event.program == name(program)).unwrap();
+    let mut wave = world.wave("a");
+    wave.handled.push(handled(event.seq, effects));
+    wave.writes.extend(writes.iter().map(|(id, value)| write(id, value)));
+    world.judge("a", wave)
+}
+
+/// No event has run, until the program `slow` has a full account. `sound` has one small event.
+fn after_an_outage(mut world: World) -> World {
+    confine(&mut world, "slow", &["table"]);
+    confine(&mut world, "sound", &["small"]);
+    world.put("a", "small", "1");
+    assert!((0..200).any(|round| !takes_a_write(&mut world, "table", LIMIT / 30 + round)));
+    world.pass(3_000);
+    world
+}
+
+#[test]
+fn a_backlog_stops_neither_its_neighbours_runs_nor_its_own_unless_they_add_to_it() {
+    let world = &mut after_an_outage(with_confined_triggers());
+    assert!(takes_a_write(world, "small", 2));
+    assert_eq!(judge_run(world, "sound", vec![], &[("seen", &text(10_000))]), Verdict::Committed);
+    let larger = |space| vec![send(space, letter("slow", &text(LIMIT / 20)))];
+    assert_eq!(judge_run(world, "slow", larger("a"), &[]), Verdict::OverShare { for_derived: false });
+    assert_eq!(judge_run(world, "slow", larger("b"), &[]), Verdict::Committed);
+}
+
+#[test]
+fn another_spaces_send_waits_for_a_full_account() {
+    let world = &mut after_an_outage(with_confined_triggers());
+    let backlog = world.pending("a").len();
+    world.emit("b", vec![send("a", letter("slow", "1"))]);
+    let delivery = world.next_delivery("b", "a").unwrap();
+    let answer = world.ok("a", Request::Deliver(vec![delivery.clone()].into()));
+    world.shard.on_acknowledged(world.now.mono, delivery, only_acknowledgement(answer));
+    assert_eq!(world.pending("a").len(), backlog);
+    run_all(world);
+    world.pass(3_000);
+    world.drain("b", "a");
+    assert_eq!((world.pending("a").len(), world.failures("b")), (1, vec![]));
+}
+
+#[test]
+fn a_program_that_handlers_outrun_is_cut_off_and_no_other() {
+    let world = &mut after_an_outage(with_confined_triggers());
+    for round in 0..40 {
+        world.post("a");
+        let writes = [("table", &*text(LIMIT / 30 + 500 + round)), ("small", &*text(round))];
+        assert_eq!(judge_run(world, "p", vec![], &writes), Verdict::Committed);
+        world.pass(500);
+    }
+    assert_eq!(Vec::from_iter(cut_offs(world).into_iter().map(|it| it.program)), [name("slow")]);
+    assert!(stored_bytes(world) < LIMIT * 9 / 2 && takes_a_write(world, "table", 1));
+}
+
+#[test]
+fn a_space_that_was_counted_before_finalize_gets_its_accounts() {
+    let world = &mut after_an_outage(limited(Mode::Warm));
+    finalize(world);
+    assert!((0..500).any(|_| takes_a_write(world, "small", 2)));
+    assert!(!takes_a_write(world, "table", 1) && cut_offs(world).is_empty());
+}
+
+#[test]
+fn the_failures_of_many_programs_leave_the_owner_its_room() {
+    let world = &mut with_confined_triggers();
+    (0..40).for_each(|number| confine(world, &format!("failing{number}"), &[&format!("table/{number}/")]));
+    for round in 0..400 {
+        assert!(takes_a_write(world, &format!("table/{}/", round % 40), 5_000 + round), "{round}");
+        while !world.pending("a").is_empty() {
+            world.handle_next("a", failed(EventErrorCode::HandlerThrew), vec![]);
+        }
+    }
+    assert!(stored_bytes(world) < 2 * LIMIT);
 }
 
 #[test]
@@ -513,20 +597,35 @@ fn the_results_of_a_confined_trigger_leave_the_owner_its_room() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: its failed sends fill the space")]
-fn known_issue_a_spaces_own_sends_to_a_failing_confined_program_fill_it_in_the_end() {
+fn a_send_that_its_own_spaces_program_has_no_room_for_is_a_failure_that_can_be_retried() {
     let world = &mut with_confined_triggers();
-    for _ in 0..100 {
-        let is_early = stored_bytes(world) < 3 * LIMIT;
-        match takes_a_write(world, "own", 1) {
-            false if is_early => panic!("the owner is refused too soon"),
-            has_room => assert!(has_room, "known issue: its failed sends fill the space"),
+    let payload = text(LIMIT / 20);
+    let all = |world: &mut World| {
+        let (mut all, mut after) = (Vec::new(), Some(0));
+        while let Some(from) = after {
+            let page = crate::expect!(Response::Failures, world.ok("a", Request::Failures { after: from, limit: 1_000 }));
+            after = page.items.last().map(|it| it.number);
+            all.extend(page.items.into_iter().map(|it| it.failure));
         }
-        world.emit("a", vec![send("a", letter("q", &text(LIMIT / 20)))]);
+        all
+    };
+    for _ in 0..80 {
+        assert!(takes_a_write(world, "own", 1));
+        world.emit("a", vec![send("a", letter("q", &payload))]);
         world.drain("a", "a");
         run_all(world);
         world.pass(1_500);
     }
+    let failures = all(world);
+    assert!(failures.len() == 80 && failures.iter().all(|it| it.payload == json(&payload)));
+    let (bounced, failed): (Vec<_>, Vec<_>) =
+        failures.into_iter().partition(|it| it.error.code == EventErrorCode::Undeliverable);
+    assert!((1..=10).contains(&bounced.len()), "{}", bounced.len());
+    failed.into_iter().for_each(|it| _ = world.ok("a", Request::DismissFailure(it.id)));
+    world.pass(5_000);
+    bounced.iter().for_each(|it| _ = world.ok("a", Request::RetryFailure(it.id.clone())));
+    world.drain("a", "a");
+    assert_eq!((world.pending("a").len(), world.failures("a")), (bounced.len(), vec![]));
 }
 
 #[test]
@@ -539,6 +638,7 @@ fn a_confined_program_works_its_backlog_off_but_cannot_turn_it_into_documents() 
         world.pass(3_000);
         let events = world.pending("a");
         let commits_its_run = |event: &Event| {
+            world.pass(3_000);
             let mut wave = world.wave("a");
             wave.writes.push(write(&event.seq.to_string(), &text(kept.min(event.payload.byte_len() - 500))));
             wave.handled.push(handled(event.seq, vec![]));

@@ -1,6 +1,7 @@
 use tidewell_model::bounds::{Bounds, BoundsChange, Can, Deployer};
 use tidewell_model::outbox::Effect;
 use tidewell_model::request::{Request, Response};
+use tidewell_model::wave::Write;
 use tidewell_model::storage::Table;
 use tidewell_model::wave::{Verdict, Write};
 use tidewell_model::{ErrorCode, EventErrorCode, limits};
@@ -266,6 +267,59 @@ fn a_deferred_event_cancels_a_send_only_if_its_commit_was_in_time() {
             assert_eq!(letters, usize::from(!is_in_time));
             assert_eq!((world.status("a").pending_events, deferred_rows(world)), (0, 0));
             assert_eq!(world.keys(Table::Queues, "a", 'u'), []);
+        });
+    }
+}
+
+#[test]
+fn a_deferred_marker_that_is_malformed_still_fires_its_timers() {
+    for is_queued in [false, true] {
+        in_every_mode(|world| {
+            world.ok("a", deploy("heavy", code("first", &[], &["arm"])));
+            world.put("a", "arm", "1");
+            world.handle_next("a", Ok(json("1")), vec![send_later("1", 3_000, None)]);
+            defer_a_change(world, "a");
+            confine_to(world, "a", deploy("heavy", code("last", &[], &[])), &["read", "send:b/p/add"]);
+            world.jump(5_000);
+            world.pass(if is_queued { 200 } else { 1 });
+            let key = world.keys(Table::Queues, "a", if is_queued { 'e' } else { 'T' }).pop().unwrap();
+            assert_eq!(world.keys(Table::Queues, "a", 'u').len(), 1);
+            world.disk.tables.0.insert(key, bytes::Bytes::from_static(b"\x01\xff"));
+            world.reopen();
+            world.pass(200);
+            while !world.pending("a").is_empty() {
+                world.handle_next("a", Ok(json("1")), vec![]);
+            }
+            assert_eq!(world.outbox("a", "b").iter().filter(|row| row.parcel.letter().is_some()).count(), 1);
+            assert_eq!(world.keys(Table::Queues, "a", 'u'), []);
+        });
+    }
+}
+
+#[test]
+fn a_change_names_a_user_only_if_all_its_runs_were_theirs() {
+    for (second, flags, is_merged, has_user) in [
+        ("ada", 0, true, true),
+        ("bob", 0, true, false),
+        ("bob", Write::ONE_USER, true, true),
+        ("bob", Write::ONE_USER | Write::ONE_RUN, false, true),
+    ] {
+        in_every_mode(|world| {
+            world.install("a");
+            world.ok("a", deploy("ear", code("ear", &[], &["doc"])));
+            for name in ["ada", second] {
+                let mut post = post("1", None, 0);
+                if let Request::Post { user, .. } = &mut post {
+                    *user = name.into();
+                }
+                world.ok("a", post);
+            }
+            let runs = Vec::from_iter(world.pending("a").iter().map(|event| handled(event.seq, vec![])));
+            let writes = vec![Write { run: 1 | flags, ..write("doc", "1") }];
+            world.commit_wave("a", |wave| (wave.handled, wave.writes) = (runs, writes));
+            let event = world.pending("a").remove(0);
+            assert_eq!(event.payload.to_string().ends_with(r#""merged":true}"#), is_merged);
+            assert_eq!(event.user().map(|user| user.as_str()), has_user.then_some(second));
         });
     }
 }

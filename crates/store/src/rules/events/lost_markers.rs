@@ -10,7 +10,7 @@ use tidewell_model::event::{Event, EventId, Source};
 
 use super::queue::decode_event;
 use crate::format::rows::{DEFERRED_TURNS, DUE_TIMERS, DeferredTurn};
-use crate::format::{Span, number_in};
+use crate::format::{Span, pair_in};
 use crate::problem::Result;
 use crate::rules::Edit;
 
@@ -23,8 +23,7 @@ impl Edit<'_> {
     pub(in crate::rules) fn fire_timers_without_marker(&mut self, through: Seq) -> Result<()> {
         let mut firsts = Vec::new();
         self.stored.scan(&DUE_TIMERS, &Span::all(), |key, _| {
-            let (group, place) = key.split_at(key.len().min(size_of::<Seq>()));
-            let row = number_in(group).zip(number_in(place));
+            let row = pair_in(key);
             firsts.extend(row.filter(|row| row.0 <= through));
             firsts.dedup_by_key(|(group, _)| *group);
             Ok(row.is_none_or(|(group, _)| group <= through))
