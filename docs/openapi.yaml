@@ -363,7 +363,7 @@ paths:
                         target: { type: string }
                         program: { type: string }
                         stream: { type: string }
-                        payload: {}
+                        payload: { description: "For an `onChange` event, it is a `Change`" }
                         attempt: { $ref: "#/components/schemas/Count" }
                         failedAt: { $ref: "#/components/schemas/Count" }
                         replied:
@@ -1080,6 +1080,15 @@ components:
     Next: { description: "The next page's `after`, or null", oneOf: [{ type: string }, { type: integer, format: int64 }, { type: "null" }] }
     Count: { type: integer, format: int64, minimum: 0 }
     Name: { type: string, pattern: "^[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}$" }
+    Change:
+      description: What an `onChange` handler gets
+      type: object
+      required: [id]
+      properties:
+        id: { type: string }
+        before: {}
+        after: {}
+        merged: { type: boolean, description: "Present if it may stand for several runs, or for several states of a derived value" }
     Cause:
       description: What has led to an event, as far as that is known
       type: object

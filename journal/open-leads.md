@@ -9,7 +9,7 @@ Testers and developers left these, and none has been shown twice. [Others are se
   One needed a second `recover`, as the manual allows: a takeover applied a split that only its log had, and the new half had the lost members.
 - The npm package takes a keyed write's `load_failed` as final unless an attempt of its own is open, which a proxy's hidden copy could belie. It also counts a full space's refusal of its bar on an aborted call as success. Both are from reading.
 - In a bundle, a function that one `case` declares and another calls throws a `ReferenceError`. That is esbuild's doing, as in 0.4.0.
-- Once, deleting a sender whose effects had been set aside dropped them with no `_lost` at their target. After a give-up, a timer's greeting was reported as a lost effect. From reading: a set-aside marker of deferred timers fires under the wrong seq, and a bounce within a space counts towards its addressee's cut-off.
+- Once, deleting a sender whose effects had been set aside dropped them with no `_lost` at their target. After a give-up, a timer's greeting was reported as a lost effect.
 - On a host with six runnable threads for each core, writes once stopped for 18 s after a store was killed.
 - After `cluster give-up` with three of seven stores lost, a group stayed short of a copy for the two minutes that were watched. That may be the usual five minutes' wait.
 - `restore --space` prints a deferred change's whole payload in its "Not run" line, over 1 MB in one run.

@@ -18,7 +18,7 @@ pub fn delivery(source: &str, target: &str, rows: &[OutboxRow]) -> Request {
     )
 }
 
-fn only_acknowledgement(response: Response) -> Acknowledgement {
+pub fn only_acknowledgement(response: Response) -> Acknowledgement {
     let Response::Delivered { mut acknowledgements, .. } = response else { panic!("{response:?}") };
     acknowledgements.remove(0)
 }
@@ -39,7 +39,7 @@ impl World {
         courier.take_calls().map(|(.., call)| call).collect()
     }
 
-    fn next_delivery(&mut self, source: &str, target: &str) -> Option<Delivery> {
+    pub fn next_delivery(&mut self, source: &str, target: &str) -> Option<Delivery> {
         for call in self.dispatch(&mut self.courier()) {
             let Message::Call { request: Request::Deliver(all), .. } = call else { unreachable!() };
             self.under_way.extend(Arc::unwrap_or_clone(all));

@@ -10,6 +10,7 @@ use tidewell_model::version::SIXTH;
 use tidewell_model::wave::{DerivedUpdate, Handled, Verdict};
 use tidewell_model::{DocId, ErrorCode, EventErrorCode};
 
+use crate::carrying::only_acknowledgement;
 use crate::shorthand::*;
 use crate::world::*;
 
