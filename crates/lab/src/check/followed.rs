@@ -1,6 +1,6 @@
 //! Whether `onChange` on a derived value told of committed states only, in their order, and of no import.
 //!
-//! The system may pass over a state, so the changes that it tells must form a chain from the value at the deploy to
+//! The system may pass over a state if it says `merged`, so the changes that it tells must form a chain from the value at the deploy to
 //! the one at the read-out. Only imports may lie between two links, and none within one. The exception is a link that was
 //! listed as a gap.
 
@@ -18,6 +18,7 @@ use super::verdict::{Verdict, Violation};
 struct Told {
     before: Cell,
     after: Cell,
+    merged: bool,
     /// The one that its event had at first.
     seq: Seq,
     /// The one at which it ran, if it did.
@@ -64,6 +65,10 @@ impl Room {
             }
             if !reached.contains(&true) {
                 return Err(format!("{change:?} is of no committed states, out of order, or of an import"));
+            }
+            let is_its_step = |(pair, is_reached): (&[(Seq, Cell)], &bool)| *is_reached && pair[0].1 == change.before;
+            if !(change.merged || is_first_value || states.windows(2).zip(&reached[1..]).any(is_its_step)) {
+                return Err(format!("{change:?} passes over a state, and does not say so"));
             }
             let overtakes = |later: &&Told| later.ran_at.is_some() && later.ran_at < change.ran_at;
             if let Some(later) = change.gap.as_ref().and_then(|_| told[number..].iter().find(overtakes)) {
@@ -126,11 +131,12 @@ impl Followed {
         room.into_iter().for_each(|(_, room)| room.last_read = Some(value));
     }
 
-    pub fn fired(&mut self, receipt: &Receipt, before: Cell, after: Cell) {
+    pub fn fired(&mut self, receipt: &Receipt, (before, after): (Cell, Cell), merged: bool) {
         let (seq, gap) = (first_seq(&receipt.id).unwrap_or(receipt.seq), self.gaps.remove(&receipt.id));
         let told = Told {
             before,
             after,
+            merged,
             seq,
             ran_at: Some(receipt.seq),
             gap: gap.map(|gap| Gap { is_in_doubt: false, ..gap }),
@@ -145,6 +151,7 @@ impl Followed {
             self.told.entry(gap.program.clone()).or_default().push(Told {
                 before,
                 after,
+                merged: true,
                 seq,
                 ran_at: None,
                 gap: Some(gap),

@@ -226,8 +226,8 @@ function probe(ctx: QueryContext, probes: Probe[]): Report {
   return report;
 }
 
-function signChange(ctx: HandlerContext, { id, before, after }: Change<number>): void {
-  sign(ctx, "change", { change: { id, before, after } });
+function signChange(ctx: HandlerContext, { id, before, after, merged }: Change<number>): void {
+  sign(ctx, "change", { change: { id, before, after, merged } });
 }
 
 export default program({

@@ -219,10 +219,10 @@ impl<'a> Replay<'a, '_> {
                 Some(plan) => self.follow(run, plan.script),
                 None => self.flag(Violation::PhantomRun, format_args!("no client wrote {receipt:?}")),
             },
-            Cause::Change { id, before, after } if id.starts_with('@') => {
-                self.followed.fired(receipt, *before, *after)
+            Cause::Change { id, before, after, merged } if id.starts_with('@') => {
+                self.followed.fired(receipt, (*before, *after), *merged)
             }
-            Cause::Change { id, before, after } => self.triggers.fired(receipt, id, (*before, *after)),
+            Cause::Change { id, before, after, .. } => self.triggers.fired(receipt, id, (*before, *after)),
             Cause::Reply { .. } => {}
         }
         let count = format!("{}/count", room_of(&receipt.program)).into();

@@ -164,6 +164,8 @@ pub enum Cause {
         id: Text,
         before: Cell,
         after: Cell,
+        #[serde(default)]
+        merged: bool,
     },
 }
 

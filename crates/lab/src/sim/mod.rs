@@ -147,6 +147,9 @@ pub struct Args {
     /// Checks only that full spaces stop growing, and take writes again once they are emptied
     #[arg(long, group = "scenario")]
     full: bool,
+    /// Checks only that a confined program stays within its rights while those change
+    #[arg(long, group = "scenario")]
+    confined: bool,
     /// Checks only that long timers and their cancels keep to the true time under one wrong clock
     #[arg(long, group = "scenario")]
     timers: bool,
@@ -209,6 +212,7 @@ fn simulate(args: &Args) -> Result<Summary> {
         _ if args.hooks => run_hooks,
         _ if args.twins => run_twins,
         _ if args.bulky => run_bulky,
+        _ if args.confined => run_confined,
         _ if args.full => run_full_spaces,
         _ if args.timers => run_timers,
         _ if args.ready => run_readiness,

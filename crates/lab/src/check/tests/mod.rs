@@ -117,7 +117,7 @@ impl Story {
 
         story.add("", "one", commit(3, &[], WATCHED, CommitAnswer::Unknown));
         story.add("", "one", Entry::CommitReceipt { committed: 12, tag: 3 });
-        let change = Cause::Change { id: WATCHED.into(), before: None, after: Some(7) };
+        let change = Cause::Change { id: WATCHED.into(), before: None, after: Some(7), merged: false };
         story.run("", "one", 13, 4, change.clone());
         story.run("trigger", "one", 15, 5, change).program = "a.1".into();
 
@@ -555,16 +555,21 @@ fn a_trigger_on_a_derived_value_may_pass_over_states_but_not_make_one_up_or_lose
     let value = |hot: Cell| Some(mix(hot.map_or(1, |_| mix(1, hot)), Some(mix(1, None))));
     let [first, second, last, unknown] =
         [None, Some(7), Some(run_digest(10, &[Some(7)])), Some(8)].map(value);
-    let told = |story: &mut Story, changes: &[(Cell, Cell)]| {
+    let tell = |story: &mut Story, changes: &[(Cell, Cell)], merged| {
         let (id, mut number) = (followed_value("a"), 7);
         for (&(before, after), program) in changes.iter().flat_map(|it| [(it, "a.0"), (it, "a.1")]) {
             number += 1;
-            let cause = Cause::Change { id: id.clone(), before, after };
+            let cause = Cause::Change { id: id.clone(), before, after, merged };
             let receipt = story.run("told", "one", 20 + 2 * Seq::from(number), number, cause);
             (receipt.program, receipt.release) = (program.into(), installation(1, 2));
         }
         story.add("", "one", read(60, &id, 5, last.unwrap()));
     };
+    let told = |story: &mut Story, changes: &[(Cell, Cell)]| tell(story, changes, true);
+    finds(Violation::WrongTrigger, |story| tell(story, &[(first, last)], false));
+    let mut story = Story::sound();
+    tell(&mut story, &[(first, second), (second, last)], false);
+    assert_eq!(story.violations(), []);
     for chain in [&[(first, second), (second, last)][..], &[(first, last)], &[(None, last)]] {
         let mut story = Story::sound();
         told(&mut story, chain);
