@@ -8,7 +8,8 @@ use tidewell_model::{DocId, EventError, EventErrorCode, Json, Seq};
 
 use crate::auth::{Claims, Right};
 
-const UNTOLD: &str = "the program has failed; a token with `operate`, or that may read the whole space, is told why";
+const UNTOLD: &str =
+    "the program has failed; a token with `operate`, or that may read the whole space, is told why";
 
 /// How much a client is told of an error of a derived value, index or query, which may quote any document.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -19,15 +20,18 @@ pub enum Disclosure {
 
 impl Disclosure {
     pub fn to(claims: &Claims) -> Self {
-        let sees_all =
-            claims.has_any(Right::Operate) || claims.has_any(Right::Deploy) || claims.require(Right::Read, "").is_ok();
+        let sees_all = claims.has_any(Right::Operate)
+            || claims.has_any(Right::Deploy)
+            || claims.require(Right::Read, "").is_ok();
         if sees_all { Self::All } else { Self::Code }
     }
 
     /// A rejection is what a program chose to answer, and without a handler nothing has been read.
     pub fn of(self, error: &EventError) -> Cow<'_, EventError> {
         match (self, error.code) {
-            (Self::All, _) | (_, EventErrorCode::Rejected | EventErrorCode::NoHandler) => Cow::Borrowed(error),
+            (Self::All, _) | (_, EventErrorCode::Rejected | EventErrorCode::NoHandler) => {
+                Cow::Borrowed(error)
+            }
             (Self::Code, code) => Cow::Owned(EventError::new(code, UNTOLD)),
         }
     }

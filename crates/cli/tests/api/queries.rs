@@ -144,10 +144,16 @@ async fn an_error_quotes_no_document_to_a_token_that_may_not_read_them_all() {
             shown.push(format!("{:?}", socket.receive().await.unwrap().docs[0]));
         }
         for text in shown {
-            assert!(text.contains("handler_threw") && text.contains("95000 EUR") == is_told, "{rights}: {text}");
+            assert!(
+                text.contains("handler_threw") && text.contains("95000 EUR") == is_told,
+                "{rights}: {text}"
+            );
             assert!(is_told || !text.contains("severance"), "{text}");
         }
-        assert_eq!(user.send("POST programs/p/queries/refuse", "null").is(422)["error"]["reason"], "not_yours");
+        assert_eq!(
+            user.send("POST programs/p/queries/refuse", "null").is(422)["error"]["reason"],
+            "not_yours"
+        );
         assert!(user.post("own", 1).is(422).to_string().contains("a title is required"));
     }
 }

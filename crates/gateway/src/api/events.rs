@@ -19,8 +19,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use super::{Answer, Scope, name};
 use crate::auth::Right;
 use crate::calls::wrong_response;
-use crate::shown_doc::Disclosure;
 use crate::http::{JSON, Reply, Upload, bad_request, decode, parse_param, query_params, reply_of};
+use crate::shown_doc::Disclosure;
 
 const FIRST_SLICE: Duration = Duration::from_millis(500);
 const LATER_SLICE: Duration = Duration::from_secs(2);
@@ -94,7 +94,11 @@ pub async fn get(scope: &Scope<'_>, id: &str) -> Answer {
     let request = Request::Event { id: decode(id)?.parse()?, only_for: only_for(scope), wait: 0 };
     let status = event_status(scope.ask(request).await?)?;
     let cause = (status.cause != Cause::NONE).then(|| status.cause.shown(&status.id));
-    Ok(status_reply(StatusCode::OK, &as_disclosed(scope, wait_for(scope, status, until).await), cause.as_ref()))
+    Ok(status_reply(
+        StatusCode::OK,
+        &as_disclosed(scope, wait_for(scope, status, until).await),
+        cause.as_ref(),
+    ))
 }
 
 /// An empty body is the payload `null`.

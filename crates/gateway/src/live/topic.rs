@@ -48,11 +48,15 @@ impl DocText {
 impl Entry {
     pub fn new(id: &DocId, doc: Option<&Versioned>) -> Self {
         let render = |disclosure| -> Bytes {
-            let text = serde_json::to_vec(&ShownDoc::new(id, doc, disclosure)).expect("a document is plain JSON");
+            let text =
+                serde_json::to_vec(&ShownDoc::new(id, doc, disclosure)).expect("a document is plain JSON");
             text.into_boxed_slice().into()
         };
         let brief = doc.filter(|doc| doc.value.is_err()).map(|_| Box::new(render(Disclosure::Code)));
-        Self { version: doc.map_or(0, |doc| doc.version), text: DocText { whole: render(Disclosure::All), brief } }
+        Self {
+            version: doc.map_or(0, |doc| doc.version),
+            text: DocText { whole: render(Disclosure::All), brief },
+        }
     }
 
     pub fn memory(&self) -> usize {

@@ -113,7 +113,12 @@ pub(super) fn hold_rendered(
     Ok(text)
 }
 
-fn render(tenant: Tenant, Update { seq, reset, docs }: &Update, (framing, disclosure): (Framing, Disclosure), bytes: usize) -> Vec<u8> {
+fn render(
+    tenant: Tenant,
+    Update { seq, reset, docs }: &Update,
+    (framing, disclosure): (Framing, Disclosure),
+    bytes: usize,
+) -> Vec<u8> {
     let mut text = Vec::with_capacity(bytes);
     let tenant = if *reset && tenant != 0 { format!(r#""tenant":{tenant},"#) } else { String::new() };
     let head = match framing {

@@ -20,8 +20,8 @@ use super::wire::{self, OwnedHead, Parsed, Wish};
 use crate::api::queries::require_query;
 use crate::auth::{Claims, unauthorized};
 use crate::http::{Head, bad_request, json_reply};
-use crate::shown_doc::Disclosure;
 use crate::live::{Framing, QueryWatcher, Reach, Watcher, require_rights};
+use crate::shown_doc::Disclosure;
 use crate::{Gateway, api};
 
 const MAX_REQUESTS: usize = 1_024;
@@ -106,7 +106,10 @@ impl Watched {
             }
         }
         if Disclosure::to(claims) < self.disclosure {
-            return Err(ApiError::new(ErrorCode::Forbidden, "the token may not see this watch's errors: watch again"));
+            return Err(ApiError::new(
+                ErrorCode::Forbidden,
+                "the token may not see this watch's errors: watch again",
+            ));
         }
         self.unchecked = claims.issued();
         match self.unchecked.map(Issued::tenant) {
@@ -320,7 +323,13 @@ impl<'a> Session<'a> {
             Subject::Query(call) => {
                 // It asks the store before it runs anything.
                 watched.unchecked = None;
-                Source::Query(Box::new(QueryWatcher::new(self.gateway, space, (**call).clone(), issued, disclosure)?))
+                Source::Query(Box::new(QueryWatcher::new(
+                    self.gateway,
+                    space,
+                    (**call).clone(),
+                    issued,
+                    disclosure,
+                )?))
             }
         };
         self.await_update(id, watched, watcher);

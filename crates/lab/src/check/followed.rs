@@ -66,7 +66,8 @@ impl Room {
             if !reached.contains(&true) {
                 return Err(format!("{change:?} is of no committed states, out of order, or of an import"));
             }
-            let is_its_step = |(pair, is_reached): (&[(Seq, Cell)], &bool)| *is_reached && pair[0].1 == change.before;
+            let is_its_step =
+                |(pair, is_reached): (&[(Seq, Cell)], &bool)| *is_reached && pair[0].1 == change.before;
             if !(change.merged || is_first_value || states.windows(2).zip(&reached[1..]).any(is_its_step)) {
                 return Err(format!("{change:?} passes over a state, and does not say so"));
             }

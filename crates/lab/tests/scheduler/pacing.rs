@@ -1,7 +1,7 @@
 //! When clients' commits wait for followed values, and which events say `merged`.
 
 use tidewell_model::index::{Ask, Key};
-use tidewell_model::request::{LoadFault, Request, Response};
+use tidewell_model::request::{LoadFault, Request};
 use tidewell_model::{Json, Millis};
 
 use crate::followers::{following, slow_down_waves, told};

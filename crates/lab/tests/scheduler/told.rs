@@ -99,7 +99,17 @@ impl Told {
         let values = state.is_small().then(|| state.all_derived());
         let triggers = state.triggers().map(|(program, prefix)| (program.clone(), prefix.clone())).collect();
         let deriving = state.deriving().cloned().collect();
-        self.states.insert(seq, Committed { skips_triggers, is_forced: false, triggers, deriving, values, before_runs: std::mem::take(&mut self.before_runs) });
+        self.states.insert(
+            seq,
+            Committed {
+                skips_triggers,
+                is_forced: false,
+                triggers,
+                deriving,
+                values,
+                before_runs: std::mem::take(&mut self.before_runs),
+            },
+        );
     }
 
     pub fn on_forced_stop(&mut self, seq: Seq) {

@@ -144,7 +144,11 @@ impl Event {
 
     /// Whose post or write has begun its chain.
     pub fn user(&self) -> Option<&Text> {
-        if let Source::User { user } = &self.source { Some(user) } else { self.cause.0.as_ref()?.user.as_ref() }
+        if let Source::User { user } = &self.source {
+            Some(user)
+        } else {
+            self.cause.0.as_ref()?.user.as_ref()
+        }
     }
 
     /// That of all which its run leads to.

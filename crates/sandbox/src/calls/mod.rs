@@ -294,7 +294,8 @@ impl Run {
             "InternalError: out of memory" => out_of_memory(),
             message => {
                 let message = &message[..message.floor_char_boundary(MESSAGE_BYTES)];
-                let failed = self.documents.failed.as_ref().filter(|_| matches!(self.job.task, Task::Handle(_)));
+                let failed =
+                    self.documents.failed.as_ref().filter(|_| matches!(self.job.task, Task::Handle(_)));
                 let reason = failed.map(|id| id.as_str().into());
                 Box::new(EventError { reason, ..EventError::new(EventErrorCode::HandlerThrew, message) })
             }

@@ -604,7 +604,10 @@ fn a_send_that_its_own_spaces_program_has_no_room_for_is_a_failure_that_can_be_r
     let all = |world: &mut World| {
         let (mut all, mut after) = (Vec::new(), Some(0));
         while let Some(from) = after {
-            let page = crate::expect!(Response::Failures, world.ok("a", Request::Failures { after: from, limit: 1_000 }));
+            let page = crate::expect!(
+                Response::Failures,
+                world.ok("a", Request::Failures { after: from, limit: 1_000 })
+            );
             after = page.items.last().map(|it| it.number);
             all.extend(page.items.into_iter().map(|it| it.failure));
         }

@@ -1,7 +1,6 @@
 use tidewell_model::bounds::{Bounds, BoundsChange, Can, Deployer};
 use tidewell_model::outbox::Effect;
 use tidewell_model::request::{Request, Response};
-use tidewell_model::wave::Write;
 use tidewell_model::storage::Table;
 use tidewell_model::wave::{Verdict, Write};
 use tidewell_model::{ErrorCode, EventErrorCode, limits};

@@ -121,16 +121,19 @@ impl Space {
     pub(super) fn stop_confined_runs(&mut self, cx: &mut Context, wave: &Wave, seq: Seq) {
         let refused = BTreeSet::from_iter(wave.handled.iter().map(|run| run.seq));
         let runs = self.committer.journal.open.iter().filter(|run| refused.contains(&run.event.seq));
-        let (programs, through) = (runs.map(|run| run.event.program.clone()).collect(), (seq, cx.now + OVER_SHARE_LASTS));
+        let (programs, through) =
+            (runs.map(|run| run.event.program.clone()).collect(), (seq, cx.now + OVER_SHARE_LASTS));
         self.committer.quota.over_share = Some(Box::new(OverShare { refused, programs, through }));
         self.keep_first_runs(cx, 0);
     }
 
     pub(super) fn fail_if_over_share(&self, now: Millis, id: JobId, output: &mut RunOutput) {
         let job = &self.scheduler[id];
-        if let Some(OverShare { refused, programs, through: (seq, until) }) = self.committer.quota.over_share.as_deref()
+        if let Some(OverShare { refused, programs, through: (seq, until) }) =
+            self.committer.quota.over_share.as_deref()
             && let Task::Handle(event) = &job.task
-            && (event.seq <= *seq && now < *until && programs.contains(&event.program) || refused.contains(&event.seq))
+            && (event.seq <= *seq && now < *until && programs.contains(&event.program)
+                || refused.contains(&event.seq))
             && self.view.is_confined(&event.program)
             && (output.outcome.is_ok() && job.attempt.writes.values().any(Option::is_some)
                 || needs_share(&output.outcome, &output.effects))

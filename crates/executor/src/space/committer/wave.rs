@@ -111,7 +111,8 @@ impl Committer {
                 let cell = &view.cache[*ix];
                 let at =
                     if cell.writers == 1 { writes.len() } else { *places.entry(*ix).or_insert(writes.len()) };
-                let write = Write { id: cell.id.clone(), value: value.clone(), hops: run.hops, run: place | flags };
+                let write =
+                    Write { id: cell.id.clone(), value: value.clone(), hops: run.hops, run: place | flags };
                 match writes.get_mut(at) {
                     Some(earlier) => {
                         let has_one_user = earlier.is_known_to_have_one_user()
@@ -180,7 +181,8 @@ impl Space {
         let takes_turn = !keeps_turn && self.wave_takes_turn(cx);
         self.forget_confined_lags();
         let index_lag = self.graph.index_lag(&self.view.cache, cx.now);
-        let (runs, writes) = (&self.committer.journal.sent, self.committer.last_writes(&self.view, cx.cluster_version));
+        let (runs, writes) =
+            (&self.committer.journal.sent, self.committer.last_writes(&self.view, cx.cluster_version));
         // Values that follow from the writes would be of no state at all, if a change of their inputs came first.
         let values = (!writes.is_empty()).then(|| Footprint::of_values(derived.values(), &self.view.cache));
         let mut wave = Wave {

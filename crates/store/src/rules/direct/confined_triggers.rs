@@ -74,7 +74,9 @@ impl Edit<'_> {
     pub(super) fn check_accounts_of(&mut self, firings: &mut Firings) -> Result<()> {
         for program in BTreeSet::from_iter(firings.programs()) {
             if self.has_full_account(program)? {
-                let message = format!("the confined program {program:?} has no room for more events until it has run some");
+                let message = format!(
+                    "the confined program {program:?} has no room for more events until it has run some"
+                );
                 return Err(Problem::refused(ErrorCode::Overloaded, message));
             }
         }

@@ -146,7 +146,9 @@ impl Edit<'_> {
                             return Ok(false);
                         }
                         match self.is_cut_off(program)? {
-                            true => self.note_miss(program, commit.map_or(0, |(_, seq)| seq.saturating_sub(1)))?,
+                            true => {
+                                self.note_miss(program, commit.map_or(0, |(_, seq)| seq.saturating_sub(1)))?
+                            }
                             false => self.tell(&change, prefix.clone(), program.clone(), commit)?,
                         }
                         at.trigger += 1;

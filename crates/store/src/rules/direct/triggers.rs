@@ -246,8 +246,12 @@ impl Edit<'_> {
                 continue;
             }
             let is_merged = telling == Telling::Gap || self.is_merged(id, firings.merges)?;
-            let origin =
-                Origin { write: None, hops: hops.through_change(), is_initial: initial.contains(id), is_merged };
+            let origin = Origin {
+                write: None,
+                hops: hops.through_change(),
+                is_initial: initial.contains(id),
+                is_merged,
+            };
             let Some(mut firing) = self.firing(id, after, origin, &mut firings)? else { continue };
             if telling == Telling::Gap {
                 (firing.change.failure, firing.change.is_gap) =

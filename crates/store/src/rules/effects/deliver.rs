@@ -218,9 +218,13 @@ impl Edit<'_> {
                 Some(format!("the space {space:?} has been deleted or given up since this was sent"))
             }
             // Within the space, a bounce takes the owner's room, so the account is used up first.
-            Some(_) if self.is_cut_off(program)? && (source != space || self.has_full_account(program)?) => Some(format!(
-                "the confined program \"{space}/{program}\" takes no sends, since its events fill its space"
-            )),
+            Some(_)
+                if self.is_cut_off(program)? && (source != space || self.has_full_account(program)?) =>
+            {
+                Some(format!(
+                    "the confined program \"{space}/{program}\" takes no sends, since its events fill its space"
+                ))
+            }
             Some(row) if row.program.manifest.streams.contains(stream) => None,
             Some(_) => Some(format!("the program \"{space}/{program}\" has no stream {stream:?}")),
         })

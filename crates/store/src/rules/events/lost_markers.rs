@@ -15,7 +15,11 @@ use crate::problem::Result;
 use crate::rules::Edit;
 
 fn group_of(event: &Event) -> Option<Seq> {
-    if let (Source::Timers, EventId::Local { seq, .. }) = (&event.source, &event.id) { Some(*seq) } else { None }
+    if let (Source::Timers, EventId::Local { seq, .. }) = (&event.source, &event.id) {
+        Some(*seq)
+    } else {
+        None
+    }
 }
 
 impl Edit<'_> {

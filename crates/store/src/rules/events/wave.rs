@@ -107,7 +107,11 @@ impl Edit<'_> {
         firings.attribute(|at| {
             let write = &wave.writes[at];
             let cause = events.get(write.last_run())?.as_cause();
-            Some(if write.is_known_to_have_one_user() || *has_one_user { cause } else { cause.without_user() })
+            Some(if write.is_known_to_have_one_user() || *has_one_user {
+                cause
+            } else {
+                cause.without_user()
+            })
         });
         self.note_how_far_behind(wave, firings.merges)?;
         let barrier = self.barrier_of(wave);

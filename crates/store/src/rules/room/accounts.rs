@@ -14,7 +14,8 @@ use tidewell_model::{DocId, Name, Seq, mark};
 
 use crate::format::decode;
 use crate::format::rows::{
-    BURDEN, Burden, CUT_OFF, DEFERRED_CHANGES, EVENTS, FAILURES, FailureRow, HEAVY, Heavy, INDEXES, ValueChange,
+    BURDEN, Burden, CUT_OFF, DEFERRED_CHANGES, EVENTS, FAILURES, FailureRow, HEAVY, Heavy, INDEXES,
+    ValueChange,
 };
 use crate::problem::{Result, absent_if_malformed};
 use crate::rules::Edit;
@@ -52,7 +53,8 @@ impl Accounts {
             self.of(decode::<Event>(row)?.program).pending += bytes;
         } else if FAILURES.own_key(table, key).is_some() {
             // One with a target is a send that has come back, which is not its addressee's.
-            let failure = decode::<FailureRow>(row).map(|row| row.failure).filter(|it| it.target.is_none())?;
+            let failure =
+                decode::<FailureRow>(row).map(|row| row.failure).filter(|it| it.target.is_none())?;
             self.of(failure.program).failed += bytes;
         } else {
             let id = DocId::index_row(str::from_utf8(INDEXES.own_key(table, key)?).ok()?);
@@ -91,7 +93,10 @@ impl Edit<'_> {
         for (program, account) in &found.by_program {
             // Removing a program must not make its space full.
             let row = absent_if_malformed(self.program(program))?;
-            if row.map_or_else(|| self.was_removed_confined(program), |it| Ok(it.program.bounds.can.is_some()))? {
+            if row.map_or_else(
+                || self.was_removed_confined(program),
+                |it| Ok(it.program.bounds.can.is_some()),
+            )? {
                 burden.events += account.failed + account.pending + account.notes;
                 confined.push((program.clone(), *account));
             } else if owed.contains_key(program) {
@@ -125,7 +130,8 @@ impl Edit<'_> {
             let most = before.programs.get(&program).copied().flatten();
             let most = is_crowded.then(|| most.unwrap_or(bytes + size.written + 2 * allowance));
             // One with few pending events only waits behind another's.
-            let is_outrun = most.is_some_and(|most| bytes > most) && pending >= heavy.pending / accounts.len() as u64;
+            let is_outrun =
+                most.is_some_and(|most| bytes > most) && pending >= heavy.pending / accounts.len() as u64;
             if is_outrun || failed > for_failures && size.counted > self.setting.space_bytes {
                 cut_off.programs.insert(program.clone());
             }

@@ -4,17 +4,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewell_model::outbox::Effect;
 use tidewell_model::limits::{CONFINED_SHARE, SPACE_IS_FULL};
+use tidewell_model::outbox::Effect;
 use tidewell_model::wave::{DerivedUpdate, Verdict, Wave, Write, needs_share};
 use tidewell_model::{ErrorCode, Name, limits, mark};
 
 use super::CountFor;
+use crate::format::encoded_size;
 use crate::format::rows::Size;
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 use crate::rules::direct::triggers::Firings;
-use crate::format::encoded_size;
 
 /// Beyond the share, a count begins once this part of the limit has been written.
 const COUNTED_ONE_IN: u64 = 16;
@@ -98,7 +98,8 @@ impl Edit<'_> {
         if !runs.is_empty() {
             let added = self.growth_of_runs(wave, |run| runs.contains_key(&run))?.0;
             bytes = (added + firings.weight as i64).max(0) as u64;
-            let (fits, multiplies) = (bytes == 0 || self.fits_share(bytes)?, self.multiplies(wave, &runs, firings)?);
+            let (fits, multiplies) =
+                (bytes == 0 || self.fits_share(bytes)?, self.multiplies(wave, &runs, firings)?);
             if multiplies && wave.handled.len() > 1 {
                 // The other runs must not fail with it.
                 return Ok(Some(Verdict::TooLarge));
@@ -132,8 +133,10 @@ impl Edit<'_> {
                         || matches!(effect, Effect::Send { target, letter, .. } if target == space && letter.program == *program)
                 };
                 let is_its = |run| runs.get(&run) == Some(program);
-                let effects = runs.keys().filter(|run| is_its(**run)).flat_map(|run| &wave.handled[*run].effects);
-                let fired = firings.events(space).filter(|(told, _)| *told == program).map(|(_, weight)| weight);
+                let effects =
+                    runs.keys().filter(|run| is_its(**run)).flat_map(|run| &wave.handled[*run].effects);
+                let fired =
+                    firings.events(space).filter(|(told, _)| *told == program).map(|(_, weight)| weight);
                 let added: usize = effects.filter(stays).map(encoded_size).chain(fired).sum();
                 if added as i64 > self.growth_of_runs(wave, is_its)?.1 {
                     return Ok(true);
@@ -160,11 +163,13 @@ impl Edit<'_> {
 
     /// Their programs, by their places in the wave.
     fn confined_runs_that_add(&mut self, wave: &Wave) -> Result<BTreeMap<usize, Name>> {
-        let writers = BTreeSet::from_iter(wave.writes.iter().filter(|it| it.value.is_some()).map(Write::last_run));
+        let writers =
+            BTreeSet::from_iter(wave.writes.iter().filter(|it| it.value.is_some()).map(Write::last_run));
         let mut runs = BTreeMap::new();
         for (at, run) in wave.handled.iter().enumerate() {
             if writers.contains(&at) || needs_share(&run.outcome, &run.effects) {
-                let program = match self.unwritten.get(run.seq).map(|it| &**it).or(self.cache.event(run.seq)) {
+                let program = match self.unwritten.get(run.seq).map(|it| &**it).or(self.cache.event(run.seq))
+                {
                     Some(event) => Some(event.program.clone()),
                     None => self.stored_event(run.seq)?.map(|event| event.program),
                 };

@@ -16,7 +16,11 @@ const REOPEN_EVERY: Millis = 1_000;
 
 impl Edit<'_> {
     /// The verdict on a wave that lacks room. One that is to wait gets an error, and its holder sends it again.
-    pub(in crate::rules) fn room_for_wave(&mut self, wave: &Wave, firings: &Firings) -> Result<Option<Verdict>> {
+    pub(in crate::rules) fn room_for_wave(
+        &mut self,
+        wave: &Wave,
+        firings: &Firings,
+    ) -> Result<Option<Verdict>> {
         self.needing_no_room();
         if wave.handled.iter().any(|run| run.lacked_room) && !self.is_full()? {
             let waits = Verdict::LacksDisk { for_derived: false };
