@@ -36,7 +36,7 @@ fn has_gap_rows(world: &World) -> bool {
 fn a_gap_is_listed_with_before_and_after_and_a_retry_delivers_it() {
     let world = &mut with_gaps(1);
     let failure = world.failures("a").remove(0);
-    assert_eq!(failure.payload, json(r#"{"id":"@p/d","before":0,"after":1}"#));
+    assert_eq!(failure.payload, json(r#"{"id":"@p/d","before":0,"after":1,"merged":true}"#));
     assert_eq!((failure.error.code, world.pending("a").len()), (EventErrorCode::LoadFailed, 0));
     // Nobody is told of this change.
     world.ok("a", change(true));

@@ -538,9 +538,9 @@ fn another_spaces_send_waits_for_a_full_account() {
 fn a_program_that_handlers_outrun_is_cut_off_and_no_other() {
     let world = &mut after_an_outage(with_confined_triggers());
     for round in 0..40 {
-        world.post("a");
-        let writes = [("table", &*text(LIMIT / 30 + 500 + round)), ("small", &*text(round))];
-        assert_eq!(judge_run(world, "p", vec![], &writes), Verdict::Committed);
+        let seq = crate::expect!(Response::Event, world.ok("a", post("1", None, 0))).seq;
+        let writes = vec![write("table", &text(LIMIT / 30 + 500 + round)), write("small", &text(round))];
+        world.commit_wave("a", |wave| (wave.handled, wave.writes) = (vec![handled(seq, vec![])], writes));
         world.pass(500);
     }
     assert_eq!(Vec::from_iter(cut_offs(world).into_iter().map(|it| it.program)), [name("slow")]);

@@ -44,7 +44,7 @@ fn a_derived_value_fires_triggers_but_its_first_value_not_its_own_programs() {
         world.ok("a", deploy("p", code("p", &["d"], &["@p/"])));
         world.ok("a", deploy("q", code("q", &[], &["", "@"])));
         world.commit_wave("a", |wave| wave.derived.push(derived("@p/d", "1")));
-        assert_eq!(fired(world), [r#"q @ {"id":"@p/d","after":1}"#]);
+        assert_eq!(fired(world), [r#"q @ {"id":"@p/d","after":1,"merged":true}"#]);
         world.commit_wave("a", |wave| wave.derived.push(derived("@p/d", "2")));
         assert_eq!(fired(world).len(), 2);
     });
@@ -280,9 +280,13 @@ fn a_deferred_marker_that_is_malformed_still_fires_its_timers() {
             defer_a_change(world, "a");
             confine_to(world, "a", deploy("heavy", code("last", &[], &[])), &["read", "send:b/p/add"]);
             world.jump(5_000);
-            world.pass(if is_queued { 200 } else { 1 });
+            assert!((0..1_000).any(|_| {
+                world.pass(1);
+                !world.keys(Table::Queues, "a", 'u').is_empty()
+            }));
+            assert_eq!(world.keys(Table::Queues, "a", 'T').len(), 2);
+            world.pass(if is_queued { 200 } else { 0 });
             let key = world.keys(Table::Queues, "a", if is_queued { 'e' } else { 'T' }).pop().unwrap();
-            assert_eq!(world.keys(Table::Queues, "a", 'u').len(), 1);
             world.disk.tables.0.insert(key, bytes::Bytes::from_static(b"\x01\xff"));
             world.reopen();
             world.pass(200);

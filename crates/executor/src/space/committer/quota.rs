@@ -30,8 +30,6 @@ pub struct Quota {
     recount_senders_at: Millis,
     /// The store found the space full at this seq, so events up to it that add to it fail until it says otherwise.
     pub full_at: Seq,
-    /// The store is of version 4, which refuses even the runs that add nothing.
-    pub refuses_all: bool,
     over_share: Option<Box<OverShare>>,
 }
 
@@ -109,7 +107,7 @@ impl Space {
         let (job, quota) = (&self.scheduler[id], &self.committer.quota);
         let lacks_room = matches!(&job.task, Task::Handle(event) if event.seq <= quota.full_at)
             && match output.outcome {
-                Ok(_) if quota.refuses_all || job.attempt.writes.values().any(Option::is_some) => true,
+                Ok(_) if job.attempt.writes.values().any(Option::is_some) => true,
                 _ => needs_room(&output.outcome, &output.effects),
             };
         if lacks_room {

@@ -313,7 +313,6 @@ impl Space {
                 }
                 if matches!(fate.verdict, Verdict::Full | Verdict::HasRoom) {
                     self.committer.quota.full_at = if fate.verdict == Verdict::Full { fate.seq } else { 0 };
-                    self.committer.quota.refuses_all = !flight.wave.has_runs_that_add();
                     self.keep_first_runs(cx, 0);
                 }
                 match fate.verdict {
