@@ -276,7 +276,7 @@ fn a_deferred_marker_that_is_malformed_still_fires_its_timers() {
         in_every_mode(|world| {
             world.ok("a", deploy("heavy", code("first", &[], &["arm"])));
             world.put("a", "arm", "1");
-            world.handle_next("a", Ok(json("1")), vec![send_later("1", 3_000, None)]);
+            world.handle_next("a", Ok(json("1")), vec![send_later("1", 3_000, Some("k"))]);
             defer_a_change(world, "a");
             confine_to(world, "a", deploy("heavy", code("last", &[], &[])), &["read", "send:b/p/add"]);
             world.jump(5_000);
