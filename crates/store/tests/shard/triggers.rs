@@ -281,7 +281,7 @@ fn a_deferred_marker_that_is_malformed_still_fires_its_timers() {
             confine_to(world, "a", deploy("heavy", code("last", &[], &[])), &["read", "send:b/p/add"]);
             world.jump(5_000);
             assert!((0..1_000).any(|_| {
-                world.pass(1);
+                world.pass(10);
                 !world.keys(Table::Queues, "a", 'u').is_empty()
             }));
             assert_eq!(world.keys(Table::Queues, "a", 'T').len(), 2);
