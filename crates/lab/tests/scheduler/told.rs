@@ -212,8 +212,10 @@ impl Told {
                 .range(..=at)
                 .rev()
                 .take_while(|(_, it)| it.triggers.iter().any(|(name, _)| name == program));
+            // A wave that has not seen the trigger's deploy may store the first value.
+            let predates_trigger = since_deploy.clone().next().is_none();
             let deployed_as = since_deploy.map_while(|(_, it)| it.values.as_ref()?.get(id)).last();
-            let is_initial = is_own && old.is_none() && deployed_as == new;
+            let is_initial = is_own && old.is_none() && (deployed_as == new || predates_trigger);
             let change = |is_gap| Change {
                 program: program.clone(),
                 prefix: prefix.clone(),
