@@ -22,7 +22,7 @@ fn command(cluster: &LocalCluster, line: &str) -> Result<String> {
     Ok(String::from_utf8(output.stdout)?.trim().to_owned())
 }
 
-async fn status_for_user(cluster: &LocalCluster, space: &str, tenant: &Value) -> Result<u16> {
+async fn status_for_user(cluster: &LocalCluster, space: &str, tenant: impl std::fmt::Display) -> Result<u16> {
     let token = command(cluster, &format!("token --space {space} --user ada --can read --tenant {tenant}"))?;
     let running = cluster.nodes.iter().find(|it| cluster.is_running(&it.name)).context("no node runs")?;
     let client = client_of(cluster, &running.name)?.with_token(&token)?;
@@ -104,7 +104,11 @@ async fn a_backup_from_after_giving_up_keeps_the_former_tenants_out_of_another_c
     ensure!(client_of(&new, "node-1")?.get(&survived, "note").await? == "after");
     ensure!(status_for_user(&new, &survived, &json!(0)).await? == 200);
     ensure!(status_for_user(&new, &stranded, &json!(0)).await? == 401);
-    ensure!(status_for_user(&new, &stranded, &tenant_of(&client, &stranded).await?).await? == 200);
+    let status = client_of(&new, "node-1")?.call::<Value>(&Request::get("/v1/cluster")).await?;
+    let id = status["id"].as_str().context("the cluster has no id")?;
+    for (tenant, expected) in [(json!(0), 401), (tenant_of(&client, &stranded).await?, 200)] {
+        ensure!(status_for_user(&new, &stranded, format!("{tenant} --cluster {id}")).await? == expected);
+    }
     Ok(())
 }
 

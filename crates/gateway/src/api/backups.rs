@@ -144,7 +144,7 @@ pub async fn at_cursor(
 pub async fn occupancy(gateway: &Gateway, claims: &Claims) -> Answer {
     claims.require_admin()?;
     let parts = on_all_lanes(gateway, &survey(gateway).await?, CutStep::Survey).await?;
-    Ok(ok(&occupancy_of(&parts)))
+    Ok(ok(&occupancy_of(gateway, &parts)))
 }
 
 /// The same, once no new space can have a seq or a tenant of the backup's cluster.
@@ -165,12 +165,13 @@ pub async fn begin_restore(gateway: &Gateway, claims: &Claims, body: &mut Upload
     let shards = survey(gateway).await?;
     let steps = shards.chunks(1).map(|it| on_all_lanes(gateway, it, CutStep::ReachEra(era_of(it[0].range))));
     let steps = Vec::from_iter(steps);
-    Ok(ok(&occupancy_of(&try_join_all(steps).await?.concat())))
+    Ok(ok(&occupancy_of(gateway, &try_join_all(steps).await?.concat())))
 }
 
-fn occupancy_of(parts: &[Part]) -> Occupancy {
+fn occupancy_of(gateway: &Gateway, parts: &[Part]) -> Occupancy {
     let restoring = parts.iter().filter_map(|part| Some(part.restoring.as_ref()?.0)).max();
-    Occupancy { spaces: parts.iter().map(|part| part.spaces).sum(), restoring }
+    let keyed = gateway.backend.id_for_tokens().map(|id| id.to_string());
+    Occupancy { keyed, spaces: parts.iter().map(|part| part.spaces).sum(), restoring }
 }
 
 pub async fn restore(

@@ -260,6 +260,8 @@ pub struct SavedProgram {
 /// The answer to `GET /v1/restore` and `POST /v1/restore/begin`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Occupancy {
+    /// The cluster's id, if new spaces will take only tokens that are signed with its own key.
+    pub keyed: Option<String>,
     pub spaces: u64,
     pub restoring: Option<Restoring>,
 }

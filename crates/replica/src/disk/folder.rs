@@ -422,7 +422,7 @@ impl DataFolder {
 
     /// Until the map tells the cluster's version.
     fn first_label(&self) -> Label {
-        Label::new(self.versions.oldest.into(), &self.name, None)
+        Label::new(FIRST.into(), &self.name, None)
     }
 
     fn read_label(&self) -> Result<Option<Label>, OpenError> {

@@ -9,13 +9,11 @@ use serde_json::json;
 use tidewell_model::Name;
 use tidewell_model::backup::{Occupancy, Piece, RestoreStep, Restoring, StoredRow, found};
 use tidewell_model::storage::Table;
-use tidewell_model::version::SIXTH;
 use tidewell_store::Kind;
 use ureq::http::Method;
 
 use super::source::Source;
 use super::{Counts, NOTHING, detached, moment, one_space, steps_of, take_all, take_steps};
-use crate::client::cluster::Cluster;
 use crate::client::{Client, Request, is_refusal};
 use crate::commands::connection::{Connection, InSpace};
 use crate::output;
@@ -61,9 +59,9 @@ impl Restore {
         );
         let run = Run { client: self.connection.open()?, id: source.id, unfinished };
         let mut counts = Counts::default();
+        let keyed = run.check_has_room(Request::new(Method::GET, "/v1/restore")).context(NOTHING)?.keyed;
         let (headers, progress) =
             run.prepare(&mut source, &mut counts, self.accept_lost_secrets).context(NOTHING)?;
-        let cluster = run.client.call(&Request::new(Method::GET, "/v1/cluster")).context(NOTHING)?.parse()?;
         let began = Instant::now();
         if progress == Progress::Unwritten {
             run.begin(&headers)?;
@@ -86,7 +84,7 @@ impl Restore {
         // No token that is signed after this command may seem older than the restore.
         std::thread::sleep(SECOND.saturating_sub(began.elapsed()));
         eprintln!("{UNKNOWN}");
-        if let Cluster { id: Some(id), version: SIXTH.., .. } = cluster {
+        if let Some(id) = keyed {
             eprintln!(
                 "New spaces take only tokens that are signed with this cluster's own key. Give your servers the key that \
                  `tidewell token --signing-key --cluster {id}` prints"
@@ -119,14 +117,13 @@ struct Run {
 }
 
 impl Run {
-    /// Checks the backup and the cluster. Returns the spaces' headers too.
+    /// Checks the backup against the cluster. Returns the spaces' headers too.
     fn prepare(
         &self,
         source: &mut Source,
         counts: &mut Counts,
         accepts_lost_secrets: bool,
     ) -> Result<(Vec<(Name, StoredRow)>, Progress)> {
-        self.check_has_room(Request::new(Method::GET, "/v1/restore"))?;
         let is_header = |row: &StoredRow| row.table == Table::Spaces;
         // One row of each format shows whether the cluster's version has it.
         let mut formats = BTreeSet::new();
@@ -151,7 +148,7 @@ impl Run {
         let headers = Vec::from_iter(firsts.filter(|(_, row)| is_header(row)));
         // A space that a client has begun by now may have versions of the old cluster. A later one cannot.
         let given_up = serde_json::to_string(&source.given_up)?;
-        let restoring =
+        let Occupancy { restoring, .. } =
             self.check_has_room(Request::new(Method::POST, "/v1/restore/begin").body(given_up).repeatable())?;
         let progress = match restoring {
             Some(Restoring::Sealed(_)) => Progress::Written,
@@ -185,9 +182,8 @@ impl Run {
         })
     }
 
-    /// Returns how far an earlier run has got.
-    fn check_has_room(&self, question: Request) -> Result<Option<Restoring>> {
-        let Occupancy { spaces, restoring } = self.client.call(&question)?.parse()?;
+    fn check_has_room(&self, question: Request) -> Result<Occupancy> {
+        let occupancy @ Occupancy { spaces, restoring, .. } = self.client.call(&question)?.parse()?;
         match restoring {
             // Clients may have begun other spaces since.
             Some(Restoring::Begun(id) | Restoring::Sealed(id)) if id == self.id => {}
@@ -201,7 +197,7 @@ impl Run {
                 "the cluster is not empty: it has {spaces} spaces. With --space, one can be put back"
             ),
         }
-        Ok(restoring)
+        Ok(occupancy)
     }
 
     fn begin(&self, headers: &[(Name, StoredRow)]) -> Result<()> {
