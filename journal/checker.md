@@ -469,7 +469,7 @@ Each names its layout: nodes of both roles, or stores and executors apart.
 | So does a watched query, which never goes back, and gets the last state or an error. | the same, `WatchWentBack`, `WatchLeftBehind` | |
 | **Once faults end, all accepted work drains**, except effects for a [full space](../docs/limits.md#disk). | the run fails after two minutes, or later for [some simulated backlogs](../docs/simulator.md#what-is-checked) | |
 
-On real clocks the checker allows a delayed effect 250 ms of error. The simulator tells it each clock's error and each event's true time. It then accepts a cancellation that seems late only if it was truly in time, and one that is [left to an operator](../docs/time.md#cancels) only if clocks were far enough apart to leave it open. After a deploy or
+On real clocks the checker allows a delayed effect 250 ms of error. The simulator tells it each clock's error and each event's true time. It then accepts a cancellation that seems late only if it was truly in time, and one that is [left to an operator](../docs/time.md) only if clocks were far enough apart to leave it open. After a deploy or
 upgrade that got no answer, it accepts either release. `cli/tests/promises/power.rs`
 runs it across imitated losses of power. [Further scenarios](new-invariants.md) judge what its workload leaves out. These promises have only direct tests:
 

@@ -1,5 +1,7 @@
 # Referees for an event's time
 
+This describes 0.4.0 and 0.5.0. [Never store a doubt](never-store-a-doubt.md) has since replaced stored doubts and open cancels.
+
 ## The problem
 
 A review by a model ran the same faults on 0.3.0 and on [the design without a poll](clocks.md), with five real processes and a shim that shifts their wall and monotonic clocks.

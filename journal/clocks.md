@@ -1,5 +1,7 @@
 # Clocks: no post waits for a poll
 
+This describes 0.4.0 and 0.5.0. [Never store a doubt](never-store-a-doubt.md) has since replaced stored doubts and open cancels.
+
 ## The problem
 
 A machine cannot see that its clocks have missed a suspend, so 0.3.0 polled other clocks before each post. That cost one or two more round

@@ -1,5 +1,7 @@
 # A cancel is never guessed
 
+This describes 0.4.0 and 0.5.0. [Never store a doubt](never-store-a-doubt.md) has since replaced stored doubts and open cancels.
+
 ## The problem
 
 Two tests of known issues showed a late cancel that counted.

@@ -16,3 +16,11 @@ Tidewell is right in the second run of each row.
 - **Timers.** Only the second run is within the fault model. Choosing the first [was built and failed](bugs/a-median-of-wrong-clocks-fired-a-timer.md). An earlier step back proves nothing either, since it may have set the clocks right. It is taken as a hint for an hour, but not on one machine, where users' tests stop and move the wall clock.
 - **`Date.now()`.** The choice keeps the time between the acceptance and the run. The other could give a time before the post was sent. Failing the run would avoid both, but its retry gets a still later time.
 - **Tokens.** A refusal can be mended, and an open space cannot.
+
+## Since stamps are final
+
+The first two rows are no longer known issues, but limits of the fault model in the guarantees: most clocks are wrong in their first run, and no rule can be right in both.
+Their tests now demand the second run's value. The third row has ended, since [such an event is refused](never-store-a-doubt.md).
+
+The same argument gives two more limits. A suspend that all of an event's witnesses missed looks to them like no suspend, and no other machine has heard of the event.
+And a suspend that a leader missed looks like a slow way out, if the way back is [steadily as slow](never-store-a-doubt.md#a-late-follower).

@@ -58,7 +58,6 @@ pub struct Context {
     pub now: Millis,
     /// At the start of the present step.
     pub time: Now,
-    pub disputes: crate::space::Disputes,
     pub caller: Caller<(SpaceId, Purpose)>,
     pub near: Near,
     /// Empty between waves, but it keeps its memory.
@@ -85,7 +84,6 @@ pub struct Context {
 impl Context {
     pub fn set_time(&mut self, now: Now) {
         (self.now, self.time) = (now.mono, now);
-        self.disputes.observe(now);
     }
 
     pub fn new(config: Config, seed_of_cluster: Seed) -> Self {
@@ -94,7 +92,6 @@ impl Context {
             seed_of_cluster,
             now: 0,
             time: Now::default(),
-            disputes: Default::default(),
             caller: Caller::new(config.boot, config.lane),
             near: None,
             feeds: Vec::new(),

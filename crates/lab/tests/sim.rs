@@ -212,17 +212,10 @@ fn a_full_space_grows_only_by_its_allowances_and_reopens_once_it_is_emptied() {
 
 #[test]
 fn one_wrong_clock_fires_no_timer_over_a_second_early_and_misjudges_no_cancel_by_more() {
-    let summary = run_all(0..24, tidewell_lab::sim::run_timers);
+    let summary = run_all((0..24).chain([181_000_261]), tidewell_lab::sim::run_timers);
     for what in ["timers that rang", "timers cancelled"] {
         assert!(summary.counts[what] > 1_000, "{summary}");
     }
-}
-
-/// Its cause is unknown, so only this seed shows it. Another change may lead the seed elsewhere, and leave the bug.
-#[test]
-#[should_panic(expected = "was cancelled")]
-fn known_issue_a_late_cancel_can_count_under_one_wrong_clock() {
-    run_all([181_000_261].into_iter(), tidewell_lab::sim::run_timers);
 }
 
 #[test]
@@ -491,7 +484,7 @@ fn no_cancel_is_left_to_an_operator_among_14_machines() {
 }
 
 #[test]
-fn timers_fire_and_can_be_cancelled_after_a_restart_while_most_machines_are_down() {
+fn a_cancel_waits_for_half_of_the_machines_and_timers_stay_on_time() {
     run_all(0..6, tidewell_lab::sim::run_restart_among_few);
 }
 

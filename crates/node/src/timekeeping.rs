@@ -7,15 +7,13 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_model::cluster::{MapChange, NodeInfo, TimeMessage};
-use tidewell_model::{Message, Millis, NodeId, Now, Proven};
+use tidewell_model::{Doubt, Message, NodeId, Now, Proven};
 use tidewell_replica::Referees;
 
 use crate::clock::{Clock, uptime};
 use crate::cores::time::{Comparison, Reading, SILENCE, TICK, agree};
 use crate::switchboard::Switchboard;
 
-/// A doubt that may come from a start or a slow link is logged only once it has lasted this long.
-const LONG_DOUBT: Millis = 30_000;
 const NOTE_FILE: &str = "time";
 
 pub(crate) struct Timekeeper {
@@ -82,7 +80,7 @@ impl Timekeeper {
         self.step(switchboard, |comparison, reading| comparison.receive(reading, from, message));
     }
 
-    /// The time for a lane's round. It blocks for a moment after a jump, so that programs see the right time.
+    /// The time for a lane's round. It blocks for a moment after a jump, which spares events a refusal.
     pub fn await_time(&self, switchboard: &Switchboard) -> Now {
         loop {
             let now = self.clock.now();
@@ -102,7 +100,7 @@ impl Timekeeper {
 
 pub(crate) async fn keep_time(switchboard: Arc<Switchboard>) {
     let keeper = &switchboard.parts().timekeeper;
-    let (mut was_wrong, mut was_in_doubt, mut sure_at) = (false, false, keeper.clock.read().mono);
+    let (mut was_wrong, mut was_unknown, mut sure_at) = (false, false, keeper.clock.read().mono);
     let mut kept = None;
     loop {
         tokio::time::sleep(Duration::from_millis(TICK)).await;
@@ -118,24 +116,24 @@ pub(crate) async fn keep_time(switchboard: Arc<Switchboard>) {
         }
         let now = keeper.clock.now();
         let (own, origin) = (keeper.clock.read().own, now.wall as i64 - now.mono as i64);
-        if !now.doubt.is_wide() {
+        if !now.is_unknown && !now.lacks_referees {
             let is_wrong = !agree(own, origin) && !keeper.comparison.lock().has_jumped(keeper.clock.read());
             if is_wrong && !was_wrong {
                 let ahead_ms = own - origin;
                 tracing::warn!(ahead_ms, "this machine's clock is wrong, so the node goes by the others'");
             }
-            (was_wrong, was_in_doubt, sure_at) = (is_wrong, false, now.mono);
+            (was_wrong, was_unknown, sure_at) = (is_wrong, false, now.mono);
             continue;
         }
-        let apart_ms = now.doubt.earlier + now.doubt.later;
-        if was_in_doubt || now.mono < sure_at + if apart_ms > SILENCE { SILENCE } else { LONG_DOUBT } {
+        if was_unknown || now.mono < sure_at + SILENCE {
             continue;
         }
-        was_in_doubt = true;
+        was_unknown = true;
         if now.doubt.proven == Proven::Both {
-            tracing::warn!(apart_ms, "clocks disagree and none has a majority, so timers may be late");
+            let apart_ms = now.doubt.earlier + now.doubt.later + Doubt::SLACK;
+            tracing::warn!(apart_ms, "clocks disagree and none has a majority, so events are refused");
         } else {
-            tracing::warn!("fewer than half of the stores' machines tell their time, so timers may be late");
+            tracing::warn!("too few of the stores' machines agree on the time, so events may be refused");
         }
     }
 }

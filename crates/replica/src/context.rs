@@ -67,8 +67,6 @@ pub(crate) struct Context<T> {
     /// What it has may be sent and stored.
     pub version: Version,
     pub clocks: Clocks,
-    /// When the process last went on after a pause that could hide a missed suspend.
-    pub woke_at: Millis,
     pub referees: Referees,
     pub rng: ChaCha8Rng,
     pub peers: Peers,
@@ -128,7 +126,6 @@ impl<T> Context<T> {
             now: CLOCK_START,
             version: FIRST,
             clocks: Clocks::default(),
-            woke_at: 0,
             referees: Referees::default(),
             rng: ChaCha8Rng::seed_from_u64(config.seed ^ config.boot.rotate_left(32)),
             peers: Peers::new(Start { number: 0, boot: config.boot }),

@@ -55,7 +55,7 @@ pub(crate) enum Message {
         term: u64,
         message: RaftMessage,
     },
-    /// A leader asks any store for an echo of this entry.
+    /// A leader asks any store for an echo, which repeats both numbers.
     AskClock {
         term: u64,
         index: u64,
@@ -175,7 +175,7 @@ pub(crate) struct Append {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Check {
-    /// The latest that it was when the append was sent, by the clock that stamped the entries.
+    /// What it was when the append was sent, by the clock that stamped the entries.
     pub time: UnixMs,
     /// They may be stored only on the leader's word.
     pub awaits_word: bool,

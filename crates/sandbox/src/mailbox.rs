@@ -25,7 +25,6 @@ pub enum Question {
     GetMany(Vec<DocId>),
     List(ListQuery),
     Index(Box<IndexQuery>),
-    Time,
 }
 
 /// Documents in the order in which the program gets them. `None` is absence.
@@ -37,7 +36,6 @@ impl Question {
             Self::Get(id) => smallvec![(id.clone(), host.get(id)?)],
             Self::GetMany(ids) => ids.iter().cloned().zip(host.get_many(ids)?).collect(),
             Self::Index(query) => smallvec![(query.index.clone(), Some(host.index(query)?))],
-            Self::Time => host.await_time().map(|()| Answer::new())?,
             Self::List(query) => host.list(query)?.into_iter().map(|(id, value)| (id, Some(value))).collect(),
         })
     }

@@ -1,6 +1,6 @@
 //! A machine whose wall clock is wrong.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde_json::json;
 use tidewell_lab::client::Client;
@@ -68,13 +68,13 @@ fn a_leader_whose_clock_is_days_ahead_fires_no_timer_early_and_takes_fresh_keys(
 }
 
 #[test]
-fn two_machines_that_start_with_different_times_take_fresh_keys_and_honour_cancels() {
+fn two_machines_with_different_times_take_writes_and_refuse_events_until_the_third_is_back() {
     let mut cluster = LocalCluster::start(options("")).unwrap();
     let name = set_days_ahead(&mut cluster, 0);
     let first = Space::once_ready(cluster, "first");
     let program = "on: {
         later(ctx, delayMs) { ctx.send('p/_due', 1, { delayMs, key: 'k' }); },
-        cancel(ctx) { ctx.cancel('k'); },
+        cancel(ctx) { ctx.cancel('k'); return Date.now(); },
         _due(ctx) { ctx.set('fired', true); },
     }";
     let spaces = Vec::from_iter((0..24).map(|number| format!("team{number}")));
@@ -92,82 +92,32 @@ fn two_machines_that_start_with_different_times_take_fresh_keys_and_honour_cance
     let spaces = Vec::from_iter(spaces.iter().map(|name| Space::on(first.cluster.clone(), name)));
     let is_led_by_it = |space: &&Space| space.send("GET", "").is(200)["leader"] == name;
     let space = eventually("a space that it leads", || spaces.iter().find(is_led_by_it));
-    let path = "POST programs/p/streams/cancel?wait=90";
-    space.send_with(path, &[("idempotency-key", &fresh_key())], "null").is(200);
-    assert_eq!(space.send("GET timers", "").is(200)["timers"][0]["cancelInDoubt"], true);
-    space.get("docs/fired").is(404);
     eventually("the warning", || first.cluster.logs().contains("clocks disagree").then_some(()));
+    let refusal = ureq::post(format!(
+        "{}/v1/spaces/{}/programs/p/streams/cancel",
+        space.cluster.nodes[0].url, space.name
+    ))
+    .header("authorization", format!("Bearer {}", space.token(&["--admin", "--expires", "100h"])))
+    .header("content-type", "application/json");
+    let mut refusal = refusal.config().http_status_as_error(false).proxy(None).build().send("null").unwrap();
+    assert_eq!(refusal.status(), 503);
+    assert_contains(refusal.body_mut().read_to_string().unwrap(), "too few machines agree");
+    space.send_with("PUT docs/plain", &[("idempotency-key", &fresh_key())], "1").is(200);
+    assert_eq!(space.send("GET timers", "").is(200)["timers"].as_array().unwrap().len(), 1);
 
-    // New timers are held, and so are not late by the three days.
-    space.run("later", DAY_MS);
-    let listed = space.send("GET timers", "").is(200)["timers"][0].clone();
-    assert!(listed["dueAt"].as_u64().unwrap() < now() + 5 * DAY_MS, "{listed}");
-    space.send(&format!("DELETE timers/{}", listed["id"].as_str().unwrap()), "").is(200);
-    space.run("later", 100);
-    eventually("its event", || (space.send("GET docs/fired", "").status == 200).then_some(()));
-
-    // The third clock shows that the cancel was in time.
-    space.send("DELETE docs/fired", "").is(200);
     let name = space.name.clone();
     drop(spaces);
     let mut cluster = first.into_cluster();
     cluster.nodes.push(third);
     cluster.restart_killed().unwrap();
     let space = Space::once_ready(cluster, &name);
-    eventually("the verdict", || (space.get("timers").is(200)["timers"] == json!([])).then_some(()));
+    let sent_at = now();
+    let told =
+        space.send("POST programs/p/streams/cancel?wait=90", "null").is(200)["result"].as_u64().unwrap();
+    assert!((sent_at - 1_000..now() + 1_000).contains(&told), "{told} for {sent_at}");
+    assert_eq!(space.get("timers").is(200)["timers"], json!([]));
     assert_eq!(space.get("failures").is(200)["failures"], json!([]));
     space.get("docs/fired").is(404);
-}
-
-#[test]
-fn a_handler_that_reads_a_disputed_time_waits_for_the_right_one() {
-    read_a_disputed_time(options(""), "+3d", Duration::ZERO);
-}
-
-#[test]
-fn a_handler_on_another_machine_gets_the_right_time_although_the_wrong_one_has_come_meanwhile() {
-    read_a_disputed_time(options("").apart(), "+10", Duration::from_secs(10));
-}
-
-fn read_a_disputed_time(options: Options, leader_is_off_by: &str, lasting: Duration) {
-    let mut cluster = LocalCluster::start(options).unwrap();
-    let name = set_clock(&mut cluster, 0, leader_is_off_by);
-    let first = Space::once_ready(cluster, "first");
-    let spaces = Vec::from_iter((0..24).map(|number| format!("team{number}")));
-    let mut cluster = first.into_cluster();
-    cluster.kill_all().unwrap();
-    let third = cluster.nodes.remove(2);
-    cluster.restart_killed().unwrap();
-    let first = Space::once_ready(cluster, "first");
-
-    let is_led_by_it = |space: &Space| space.send("GET", "").is(200)["leader"] == name;
-    let space = eventually("a space that it leads", || {
-        spaces.iter().map(|name| Space::on(first.cluster.clone(), name)).find(is_led_by_it)
-    });
-    space.deploy("p", "on: { plain: (ctx) => [ctx.event.id, ctx.event.source.user] }");
-    let posts = [("date", "Date.now()"), ("stamp", "ctx.event.acceptedAt")].map(|(program, time)| {
-        space.deploy(program, &format!("on: {{ tell: (ctx) => {time} }}"));
-        (now(), space.send(&format!("POST programs/{program}/streams/tell"), "null").is(202), now())
-    });
-    space.run("plain", 0);
-    let waiting = || space.get("queue").text.matches("the clocks to agree").count();
-    eventually("the wait", || (waiting() == posts.len()).then_some(()));
-    std::thread::sleep(lasting);
-
-    let name = space.name.clone();
-    drop(space);
-    let mut cluster = first.into_cluster();
-    cluster.nodes.push(third);
-    cluster.restart_killed().unwrap();
-    let space = Space::once_ready(cluster, &name);
-    for (sent_at, event, answered_at) in posts {
-        let path = format!("events/{}?wait=5", event["id"].as_str().unwrap());
-        let told = eventually("the outcome", || space.get(&path).is(200)["result"].as_u64());
-        assert!(
-            (sent_at - 1_000..answered_at + 1_000).contains(&told),
-            "{told} for {sent_at} to {answered_at}"
-        );
-    }
 }
 
 /// Of one attempt at a route that needs nothing but a good token. `None` if nothing listens.

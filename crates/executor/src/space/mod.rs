@@ -44,7 +44,7 @@ use graph::{Cause, Graph};
 use queries::Queries;
 pub use queries::{Asker, Query};
 use scheduler::{Scheduler, queue::Arrival};
-pub use scheduler::{disputed::Disputes, readers::Readers, spare::Window};
+pub use scheduler::{readers::Readers, spare::Window};
 use view::SpaceView;
 
 /// How long a space must have been idle to be given back early, when eviction has emptied its cache.

@@ -1,17 +1,15 @@
 //! What nodes' wall clocks showed, and when events truly came. Only the simulator knows either. Elsewhere all clocks are
 //! taken to be nearly right.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tidewell_model::{Doubt, Millis, Seq, UnixMs};
+use tidewell_model::{Millis, Seq, UnixMs};
 
 /// Two real clocks that count as right may differ by this much.
 const SKEW_MS: Millis = 250;
 /// A node goes by what a clock has shown for this long.
 const MEMORY_MS: Millis = 5_000;
-/// The slowest answer that a node takes the time from.
-const ANSWER_MS: Millis = 3_000;
 
 /// How early the manual lets a timer come while most stores' clocks are right.
 pub const EARLY_MS: Millis = 1_000;
@@ -36,8 +34,8 @@ pub struct Stamp {
 #[derive(Debug, Default)]
 pub struct Clocks<'a> {
     walls: Vec<WallClock>,
-    /// A seq that was lost with its leader is given out again, so it may have several. True if it was disputed.
-    stamps: BTreeMap<(&'a str, Seq), Vec<(Stamp, bool)>>,
+    /// A seq that was lost with its leader is given out again, so it may have several.
+    stamps: BTreeMap<(&'a str, Seq), Vec<Stamp>>,
 }
 
 impl<'a> Clocks<'a> {
@@ -45,29 +43,26 @@ impl<'a> Clocks<'a> {
         self.walls.push(clock);
     }
 
-    pub fn add_stamp(&mut self, space: &'a str, seq: Seq, stamp: Stamp, is_disputed: bool) {
-        self.stamps.entry((space, seq)).or_default().push((stamp, is_disputed));
+    pub fn add_stamp(&mut self, space: &'a str, seq: Seq, stamp: Stamp) {
+        self.stamps.entry((space, seq)).or_default().push(stamp);
     }
 
-    /// The store's stamp of the event whose handler was shown that time. Only a disputed one is corrected for it.
-    fn original(&self, space: &'a str, seq: Seq, shown: UnixMs) -> Option<(Stamp, bool)> {
+    /// The store's stamp of the event whose handler was shown that time.
+    fn original(&self, space: &'a str, seq: Seq, shown: UnixMs) -> Option<Stamp> {
         let all = self.stamps.get(&(space, seq))?.iter().rev().copied();
-        all.min_by_key(|(it, is_disputed)| (it.shown != shown, !is_disputed, it.truly.abs_diff(shown)))
+        all.min_by_key(|it| (it.shown != shown, it.truly.abs_diff(shown)))
     }
 
     /// For the event whose handler was shown that time.
     pub fn stamp(&self, space: &'a str, seq: Seq, shown: UnixMs) -> Stamp {
-        Stamp { shown, truly: self.original(space, seq, shown).map_or(shown, |(it, _)| it.truly) }
+        Stamp { shown, truly: self.original(space, seq, shown).map_or(shown, |it| it.truly) }
     }
 
-    /// Whether a handler that had run by then may be shown that time for its event. `None` if no true time is known.
-    pub fn may_show(&self, space: &'a str, seq: Seq, shown: UnixMs, ran_by: UnixMs) -> Option<bool> {
-        let (stamp @ Stamp { truly, .. }, is_disputed) = self.original(space, seq, shown)?;
-        // A node that has missed the dispute may take any time up to the run: a known issue.
-        let latest = if is_disputed { ran_by.max(truly) } else { truly };
-        let leeway = if self.were_all_right(latest) { 0 } else { EARLY_MS };
-        let is_true = truly <= shown + leeway && shown <= latest + leeway;
-        Some((is_disputed || shown == stamp.shown) && (is_true || self.were_two_wrong(truly, latest)))
+    /// Whether a handler may be shown that time for its event. `None` if no true time is known.
+    pub fn may_show(&self, space: &'a str, seq: Seq, shown: UnixMs) -> Option<bool> {
+        let stamp @ Stamp { truly, .. } = self.original(space, seq, shown)?;
+        let leeway = if self.were_all_right(truly) { 0 } else { EARLY_MS };
+        Some(shown == stamp.shown && (truly.abs_diff(shown) <= leeway || self.were_two_wrong(truly, truly)))
     }
 
     fn were_all_right(&self, until: UnixMs) -> bool {
@@ -76,13 +71,7 @@ impl<'a> Clocks<'a> {
 
     /// When that seq was last given out.
     pub fn true_time_of(&self, space: &'a str, seq: Seq) -> Option<UnixMs> {
-        Some(self.stamps.get(&(space, seq))?.last()?.0.truly)
-    }
-
-    /// When that space's store last took it to be that time.
-    pub fn true_time_by(&self, space: &'a str, shown: UnixMs) -> UnixMs {
-        let mut all = self.stamps.range((space, 0)..=(space, Seq::MAX)).flat_map(|(_, stamps)| stamps);
-        all.rfind(|(it, _)| it.shown == shown).map_or(shown, |(it, _)| it.truly)
+        Some(self.stamps.get(&(space, seq))?.last()?.truly)
     }
 
     /// Whether two stores' clocks were wrong at once, or remembered so, at some time between those true ones.
@@ -117,16 +106,6 @@ impl<'a> Clocks<'a> {
         };
         first.truly + delay <= end
             || !self.is_far_from_over(delay, first, second) && self.walls.iter().any(has_shown_it)
-    }
-
-    /// How far off a store may have thought a stamp from between those true times. `None` if no clocks disagreed.
-    pub fn doubt_between(&self, from: UnixMs, until: UnixMs) -> Option<Millis> {
-        let is_near = |it: &&WallClock| it.from <= until && from <= it.until + MEMORY_MS;
-        let errors = BTreeSet::from_iter(self.walls.iter().filter(is_near).map(|it| it.error_ms));
-        let least = *errors.iter().min_by_key(|error| error.abs())?;
-        // The suspends that one monotonic clock has missed add up.
-        let apart: Millis = errors.iter().map(|error| error.abs_diff(least)).sum();
-        (apart > Doubt::TOLERANCE).then_some(apart + ANSWER_MS)
     }
 }
 

@@ -40,7 +40,7 @@ impl Sent<'_> {
         clocks.may_have_passed(self.send.delay_ms, acceptance(self.by, clocks), acceptance(run, clocks))
     }
 
-    /// A store corrects the times that wrong clocks have given to events. No other fault excuses a late cancellation.
+    /// Wrong clocks may give events wrong times. No other fault excuses a late cancellation.
     fn only_seems_cancelled_late(&self, clocks: &Clocks) -> bool {
         self.cancelled_late_by.is_some_and(|run| acceptance(run, clocks).truly <= self.truly_due(clocks))
     }
@@ -56,20 +56,6 @@ impl Sent<'_> {
                 ran_at,
             )
         })
-    }
-
-    /// Whether clocks disagreed before the listing, by enough to leave its cancellation open.
-    fn may_be_undecided(&self, listed_at: UnixMs, clocks: &Clocks) -> bool {
-        let doubt = clocks.doubt_between(acceptance(self.by, clocks).truly, listed_at);
-        let Some((cancel, doubt)) = self.cancelled_by.or(self.cancelled_late_by).zip(doubt) else {
-            return false;
-        };
-        // For all that a next leader knows, an event came just before its run.
-        let leeway = |run: Run| {
-            let ran_at = clocks.true_time_of(run.space, run.committed).unwrap_or(0);
-            doubt + ran_at.saturating_sub(acceptance(run, clocks).truly)
-        };
-        acceptance(cancel, clocks).truly.abs_diff(self.truly_due(clocks)) <= leeway(self.by) + leeway(cancel)
     }
 
     /// Otherwise a clock that was ahead may have let it fall due first.
@@ -122,16 +108,6 @@ pub fn check(index: &Index, Sends { all: sent, .. }: &Sends, failures: &Failures
         let has_left =
             !index.runs(tag).is_empty() || !index.replies(tag).is_empty() || failures.standing.contains(&tag);
         match by_tag.get(&tag) {
-            Some(sent) if !has_left && failures.undecided.contains_key(&tag) => {
-                verdict.count("cancellations that no clock could judge");
-                if !sent.may_be_undecided(failures.undecided[&tag], &index.clocks) {
-                    verdict.flag(
-                        Violation::NeedlessFailure,
-                        sent.by.space,
-                        format_args!("{sent:?} is undecided"),
-                    );
-                }
-            }
             Some(sent) if !has_left && sent.is_cancelled_far_too_late(&index.clocks) => {
                 verdict.flag(
                     Violation::EffectLost,

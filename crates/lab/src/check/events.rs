@@ -21,8 +21,6 @@ pub struct Failures {
     rejected: BTreeSet<Tag>,
     at_the_end: BTreeSet<Tag>,
     floods: BTreeSet<Tag>,
-    /// With the times of their listings. The check of effects judges these.
-    pub undecided: BTreeMap<Tag, u64>,
 }
 
 impl Failures {
@@ -84,13 +82,6 @@ fn check_failures(history: &[Record], index: &Index, verdict: &mut Verdict) -> F
     for record in history {
         let (Entry::Failure(failure) | Entry::FailureLeft(failure)) = &record.entry else { continue };
         if super::requests::refusal_in(failure).is_some() || super::requests::is_withheld(failure) {
-            continue;
-        }
-        if failure.is_undecided() {
-            let listed_at = index.clocks.true_time_by(&record.space, failure.failed_at);
-            failures
-                .undecided
-                .extend(failure.tag.filter(|_| !is_undone(&backups, record)).zip(Some(listed_at)));
             continue;
         }
         let code = failure.code.as_str();

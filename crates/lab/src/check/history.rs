@@ -114,9 +114,6 @@ pub enum Entry {
         space: Text,
         seq: Seq,
         stamp: Stamp,
-        /// Its store had heard a clock that contradicted it.
-        #[serde(default)]
-        is_disputed: bool,
     },
     /// Any fault, for people to read.
     Fault(String),
@@ -243,11 +240,6 @@ impl Failure {
     /// Whether a commit had no room for the `onChange` events of its run.
     pub fn is_for_triggers(&self) -> bool {
         self.code == "limit_exceeded" && self.message.contains("onChange events")
-    }
-
-    /// Whether it is a delayed send whose cancel nobody could judge.
-    pub fn is_undecided(&self) -> bool {
-        self.code == "undeliverable" && self.message.contains("cancelled in time")
     }
 
     /// The target that is said to have lost effects, and their numbers.

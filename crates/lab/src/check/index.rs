@@ -69,9 +69,7 @@ impl<'a> Index<'a> {
                 }
                 Entry::SizesLimited => index.size_limits.push((record.sent, record.answered)),
                 Entry::WallClock(clock) => index.clocks.add(*clock),
-                Entry::Stamp { space, seq, stamp, is_disputed } => {
-                    index.clocks.add_stamp(space, *seq, *stamp, *is_disputed)
-                }
+                Entry::Stamp { space, seq, stamp } => index.clocks.add_stamp(space, *seq, *stamp),
                 Entry::TriggersLimited => index.are_triggers_limited = true,
                 Entry::NothingFollowed => index.is_nothing_followed = true,
                 Entry::Secret { value, seq } => index.secrets.entry(space).or_default().push((value, *seq)),

@@ -7,14 +7,13 @@ use super::verdict::{Verdict, Violation};
 
 pub fn check(history: &[Record], Index { clocks, .. }: &Index, verdict: &mut Verdict) {
     for Record { space, entry, .. } in history {
-        let Entry::RunReceipt { committed, receipt } = entry else { continue };
+        let Entry::RunReceipt { receipt, .. } = entry else { continue };
         // A trigger that was deferred has the time of its commit, and a later seq.
         if matches!(receipt.cause, Cause::Change { .. }) {
             continue;
         }
         let (seq, shown) = (receipt.seq, receipt.accepted_at);
-        let ran_by = clocks.true_time_of(space, *committed).unwrap_or(0);
-        match clocks.may_show(space, seq, shown, ran_by) {
+        match clocks.may_show(space, seq, shown) {
             Some(true) => verdict.count("times that handlers were shown"),
             Some(false) => {
                 let truly = clocks.stamp(space, seq, shown).truly;

@@ -1,7 +1,7 @@
-//! Timers of many seconds and their cancels, under faults and one wrong clock. Only the true time judges them.
+//! Timers of many seconds, their cancels and `Date.now()`, under faults and one wrong clock. Only the true time judges them.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -23,8 +23,8 @@ use crate::check::history::Entry;
 use crate::client::{Client, Method, Request};
 
 const SOURCE: &str = "export default { on: {
-    set: (ctx, { key, delayMs }) => ctx.send('p/_ring', key, { key, delayMs }),
-    cancel: (ctx, { key }) => ctx.cancel(key),
+    set(ctx, { key, delayMs }) { ctx.send('p/_ring', key, { key, delayMs }); ctx.set('set-' + key, Date.now()); },
+    cancel(ctx, { key }) { ctx.cancel(key); ctx.set('cancel-' + key, Date.now()); },
     _ring: (ctx, key) => ctx.set(key, [...(ctx.get(key) ?? []), ctx.event.seq]),
 } };";
 const SPACES: [&str; 4] = ["one", "two", "three", "four"];
@@ -102,12 +102,10 @@ async fn check(client: &Client, timers: impl Iterator<Item = Timer>) -> Result<B
             times.entry((space, seq)).or_default().push(stamp.truly - EPOCH_MS);
         }
     }
-    let (mut counts, mut listed) = (BTreeMap::new(), BTreeSet::new());
+    let mut counts = BTreeMap::new();
     for space in SPACES {
-        for failure in client.failures(space).await? {
-            ensure!(failure["error"]["code"] == "undeliverable", "{space} has {failure}");
-            listed.insert(failure["payload"].as_str().context("a failure has no key")?.to_owned());
-        }
+        let failures = client.failures(space).await?;
+        ensure!(failures.is_empty(), "{space} has {failures:?}");
     }
     for timer in timers {
         let span_of = |Post(seq, span): &Post| {
@@ -116,17 +114,21 @@ async fn check(client: &Client, timers: impl Iterator<Item = Timer>) -> Result<B
             within.clone().min().zip(within.max()).context("a seq has no time")
         };
         let (set, cancel) = (span_of(&timer.set)?, span_of(&timer.cancel)?);
-        let (due, is_listed) = (set.0 + timer.delay, listed.contains(&timer.key));
+        for (stream, (from, until)) in [("set", set), ("cancel", cancel)] {
+            let shown = client.get(timer.space, &format!("{stream}-{}", timer.key)).await?;
+            let shown = shown.as_u64().context("an event has not run")?;
+            let error = shown.abs_diff(shown.clamp(EPOCH_MS + from, EPOCH_MS + until));
+            ensure!(error <= EARLY_MS, "Date.now() was {error} ms off in the {stream} of {timer:?}");
+        }
+        let due = set.0 + timer.delay;
         let rings: Option<Vec<Seq>> = serde_json::from_value(client.get(timer.space, &timer.key).await?)?;
         let fate = if let Some(rings) = &rings {
-            ensure!(rings.len() == 1 && !is_listed, "{timer:?} rang at the seqs {rings:?}, or is listed too");
+            ensure!(rings.len() == 1, "{timer:?} rang at the seqs {rings:?}");
             let (_, rang) = span_of(&Post(rings[0], 0..=Millis::MAX))?;
             let (early, ahead) = (due.saturating_sub(rang), due.saturating_sub(cancel.1));
             ensure!(early <= EARLY_MS, "{timer:?} rang {early} ms early");
             ensure!(ahead <= EARLY_MS, "{timer:?} rang, though cancelled {ahead} ms before");
             "timers that rang"
-        } else if is_listed {
-            "timers left to an operator"
         } else {
             let late = cancel.0.saturating_sub(set.1 + timer.delay);
             ensure!(late <= EARLY_MS, "{timer:?} was cancelled {late} ms late");

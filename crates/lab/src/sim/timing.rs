@@ -10,7 +10,7 @@ use rand::Rng;
 use serde_json::{Value, json};
 use tidewell_model::cluster::CONTROL_GROUP;
 use tidewell_model::{Millis, Name};
-use tokio::time::{sleep, sleep_until};
+use tokio::time::{sleep, sleep_until, timeout};
 
 use super::lost_majority::found_with_data;
 use super::machine::Machine;
@@ -18,7 +18,7 @@ use super::trial::{Passed, connect, run_alone};
 use super::world::World;
 use super::world::knobs::Knobs;
 use crate::chaos::until;
-use crate::client::{Client, EventReply, Method, Request};
+use crate::client::{Client, EventReply, Request};
 
 const SPACE: &str = "alarm";
 const PROGRAM: &str = "export default { on: {
@@ -74,6 +74,19 @@ async fn rang(client: &Client) -> Result<Vec<String>> {
     Ok(client.list(SPACE, "rang/").await?.iter().map(|doc| doc.id["rang/".len()..].to_owned()).collect())
 }
 
+async fn demand_that_only(client: &Client, timer: &str) -> Result<()> {
+    let (fired, failures) = (rang(client).await?, client.failures(SPACE).await?);
+    ensure!(fired == [timer] && failures.is_empty(), "{fired:?} have fired, and {failures:?} failed");
+    Ok(())
+}
+
+/// Fails if the post is taken within that time.
+async fn demand_refusal(client: &Client, span: Millis, stream: &str, payload: Value) -> Result<()> {
+    let answer = timeout(Duration::from_millis(span), post(client, stream, payload)).await;
+    ensure!(answer.is_err(), "a post without a time got {answer:?}");
+    Ok(())
+}
+
 /// The clocks of the first few miss it. All are left paused.
 async fn suspend(machines: &[Machine], wrong: usize) {
     machines.iter().for_each(|machine| machine.hardware.set_paused(true));
@@ -82,8 +95,8 @@ async fn suspend(machines: &[Machine], wrong: usize) {
     machines[..wrong].iter().for_each(|machine| machine.conditions().clock_error_ms = -(SUSPEND as i64));
 }
 
-/// A space's copies miss a suspend and wake first, so no right clock checks a late cancel. Their leader is lost before the
-/// other machines wake, and in every other seed stays away.
+/// A space's copies miss a suspend and wake first, so no right clock can check a late cancel. Their leader is lost before
+/// the other machines wake, and in every other seed stays away.
 pub fn run_suspend_that_all_copies_missed(seed: u64) -> Result<Passed> {
     run_alone(async move {
         let (world, mut machines, client) = found(seed, [7, 9, 14][seed as usize % 3], 0).await?;
@@ -91,16 +104,18 @@ pub fn run_suspend_that_all_copies_missed(seed: u64) -> Result<Passed> {
         sleep(Duration::from_secs(8)).await;
         suspend(&machines, 3).await;
         machines[..3].iter().for_each(|machine| machine.hardware.set_paused(false));
-        post(&client, "cancel", json!("old")).await?;
-        machines[0].end_process().await;
-        if seed.is_multiple_of(2) {
-            machines[0].start();
-        }
-        machines[3..].iter().for_each(|machine| machine.hardware.set_paused(false));
+        let (client, lasting) = (connect(&machines[..3])?, world.rng().random_range(1_000..12_000));
+        let trouble = async {
+            sleep(Duration::from_millis(lasting)).await;
+            machines[0].end_process().await;
+            if seed.is_multiple_of(2) {
+                machines[0].start();
+            }
+            machines[3..].iter().for_each(|machine| machine.hardware.set_paused(false));
+        };
+        tokio::join!(biased; post(&client, "cancel", json!("old")), trouble).0?;
         sleep(Duration::from_secs(30)).await;
-        let client = connect(&machines[1..])?;
-        let (fired, failures) = (rang(&client).await?, client.failures(SPACE).await?);
-        ensure!(fired.len() + failures.len() == 1, "{fired:?} have fired, and {failures:?} failed");
+        demand_that_only(&connect(&machines[1..])?, "old").await?;
         Ok(Passed::of(&world, BTreeMap::new()))
     })
 }
@@ -123,8 +138,9 @@ pub fn run_missed_suspend(seed: u64) -> Result<Passed> {
         suspend(&machines, wrong).await;
         machines.iter().for_each(|machine| machine.hardware.set_paused(false));
 
-        let stays_in_doubt = lacks_third && stores == 2 * wrong + 1;
-        let woke_at = world.elapsed();
+        // No time has a majority until the third copy is back.
+        let outage = if lacks_third && stores == 2 * wrong + 1 { DELAY / 2 } else { 0 };
+        let woke_at = world.elapsed() + outage;
         let first = match case {
             0 => post(&client, "arm", json!(["new", DELAY])),
             1 | 3 => post(&client, "arm", json!(["new", DELAY, "new"])),
@@ -142,32 +158,19 @@ pub fn run_missed_suspend(seed: u64) -> Result<Passed> {
                 }
                 machines[0].start();
             }
-        };
-        let first = tokio::join!(biased; first, crash).0?;
-        if stays_in_doubt {
-            sleep_until(world.instant(woke_at + DELAY / 2)).await;
-            machines[2].start();
-        }
-        // A change of leader in a lasting doubt loses the only clock that could judge the cancel.
-        if stays_in_doubt && case == 2 && seed % 2 == 1 {
-            sleep(Duration::from_secs(8)).await;
-            for failure in client.failures(SPACE).await? {
-                let id = failure["id"].as_str().unwrap_or_default();
-                let [lister, acceptor] = [id, &first.id].map(|id| id.rsplit('-').next());
-                ensure!(lister != acceptor, "the leader that accepted the cancel has listed it: {failure}");
-                let path = format!("failures/{id}/retry");
-                client.call::<Value>(&Request::in_space(Method::POST, SPACE, path)).await?;
+            if outage > 0 {
+                sleep_until(world.instant(woke_at)).await;
+                machines[2].start();
             }
-        }
+        };
+        tokio::join!(biased; first, crash).0?;
+        let posted_at = world.elapsed();
         sleep_until(world.instant(woke_at + DELAY - 3_000)).await;
-        let early = rang(&client).await?;
-        let failures = client.failures(SPACE).await?;
-        ensure!(failures.is_empty(), "these have failed: {failures:?}");
-        ensure!(early == ["old"], "before the new timer is due, these have fired: {early:?}");
+        demand_that_only(&client, "old").await.context("before the new timer is due")?;
         if case % 2 == 1 {
             post(&client, "cancel", json!("new")).await?;
         }
-        sleep(Duration::from_secs(20)).await;
+        sleep_until(world.instant(posted_at + DELAY + 17_000)).await;
         let all = rang(&client).await?;
         ensure!(all.len() == 1 + usize::from(case == 0), "in the end, these have fired: {all:?}");
         Ok(Passed::of(&world, BTreeMap::new()))
@@ -180,10 +183,10 @@ pub fn run_suspend_in_a_dispute(seed: u64) -> Result<Passed> {
     run_alone(async move {
         let (world, mut machines, client) = found(seed, 3, 0).await?;
         let (lead, span) = (20_000, if seed.is_multiple_of(2) { 8_000 } else { 20_000 });
+        post(&client, "arm", json!(["due", 8_000 + span, "due"])).await?;
         machines[2].end_process().await;
         machines[0].conditions().clock_error_ms = lead;
-        sleep(Duration::from_secs(10)).await;
-        post(&client, "arm", json!(["due", span - 2_000, "due"])).await?;
+        demand_refusal(&client, 10_000, "cancel", json!("other")).await?;
         machines[0].hardware.set_paused(true);
         sleep(Duration::from_millis(span)).await;
         machines[0].conditions().slept += span;
@@ -192,16 +195,18 @@ pub fn run_suspend_in_a_dispute(seed: u64) -> Result<Passed> {
         if seed % 4 > 1 {
             sleep(Duration::from_secs(5)).await;
         }
-        post(&client, "cancel", json!("due")).await?;
-        machines[2].start();
+        let repair = async {
+            sleep(Duration::from_secs(5)).await;
+            machines[2].start();
+        };
+        tokio::join!(biased; post(&client, "cancel", json!("due")), repair).0?;
         sleep(Duration::from_secs(30)).await;
-        let (fired, failures) = (rang(&client).await?, client.failures(SPACE).await?);
-        ensure!(fired.len() + failures.len() == 1, "{fired:?} have fired, and {failures:?} failed");
+        demand_that_only(&client, "due").await?;
         Ok(Passed::of(&world, BTreeMap::new()))
     })
 }
 
-/// Of five machines only two of the space's copies are left. Both restart.
+/// Of five machines only two of the space's copies are left. Both restart, and later a third.
 pub fn run_restart_among_few(seed: u64) -> Result<Passed> {
     run_alone(async move {
         let (world, mut machines, client) = found(seed, 5, 0).await?;
@@ -216,12 +221,16 @@ pub fn run_restart_among_few(seed: u64) -> Result<Passed> {
             machine.end_process().await;
         }
         machines[..2].iter_mut().for_each(Machine::start);
+        // Both could have missed one suspend.
+        demand_refusal(&client, 10_000, "cancel", json!("cancelled")).await?;
+        machines[4].start();
         post(&client, "cancel", json!("cancelled")).await?;
         demand_only_the_kept_timer(&world, &client, set_at, 0).await
     })
 }
 
-/// Two of three clocks go back, and end so far `apart`. Timers are set, and then the middle clock is set right.
+/// Two of three clocks go back, and end so far `apart`. Timers are set as soon as that is possible, and the middle clock
+/// is set right.
 pub fn run_two_wrong_clocks(seed: u64, apart: i64) -> Result<Passed> {
     run_alone(async move {
         let (world, mut machines, client) = found(seed, 3, 0).await?;
@@ -229,6 +238,11 @@ pub fn run_two_wrong_clocks(seed: u64, apart: i64) -> Result<Passed> {
         machines[0].conditions().clock_error_ms = -2 * DELAY as i64;
         machines[1].conditions().clock_error_ms = -2 * DELAY as i64 - apart;
         sleep(Duration::from_secs(1)).await;
+        if apart > 0 {
+            demand_refusal(&client, 3_000, "arm", json!(["kept", DELAY, "kept"])).await?;
+            machines[0].conditions().clock_error_ms = 0;
+            sleep(Duration::from_secs(1)).await;
+        }
         let set_at = world.elapsed();
         let armed = post(&client, "arm", json!(["kept", DELAY, "kept"])).await?;
         post(&client, "arm", json!(["cancelled", DELAY, "cancelled"])).await?;
@@ -236,18 +250,6 @@ pub fn run_two_wrong_clocks(seed: u64, apart: i64) -> Result<Passed> {
         machines[0].conditions().clock_error_ms = 0;
         sleep(Duration::from_secs(1)).await;
         post(&client, "cancel", json!("cancelled")).await?;
-        if apart == 0 {
-            // To the machine that was set right, a suspend would have looked the same, and made the cancel late.
-            sleep(Duration::from_secs(5)).await;
-            for failure in client.failures(SPACE).await? {
-                ensure!(
-                    failure["payload"] == "cancelled" && failure["error"]["code"] == "undeliverable",
-                    "another has failed: {failure}"
-                );
-                let path = format!("failures/{}", failure["id"].as_str().unwrap_or_default());
-                client.call::<Value>(&Request::in_space(Method::DELETE, SPACE, path)).await?;
-            }
-        }
         // A stopwatch stands still through an election.
         let [first, last] = [&armed.id, &post(&client, "cancel", json!("none")).await?.id]
             .map(|id| id.rsplit('-').next().map(String::from));
@@ -269,10 +271,6 @@ async fn demand_only_the_kept_timer(
         "{all:?} fired after {took} ms"
     );
     sleep(Duration::from_secs(3)).await;
-    let (all, failures) = (rang(client).await?, client.failures(SPACE).await?);
-    ensure!(
-        all == ["kept"] && failures.is_empty(),
-        "in the end, {all:?} have fired, and {failures:?} failed"
-    );
+    demand_that_only(client, "kept").await?;
     Ok(Passed::of(world, BTreeMap::new()))
 }

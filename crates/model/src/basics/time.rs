@@ -16,20 +16,19 @@ pub type Origin = i64;
 pub struct Now {
     /// For timeouts, so its pace need only be roughly right. Comparable only within one start of one process.
     pub mono: Millis,
-    /// For what users see: acceptance times and delays.
+    /// The best guess at the time of day. Only a [`Self::stamp`] is stored as an event's time.
     pub wall: UnixMs,
+    /// Clocks disagree, or too few have been heard: no event is accepted, and nothing falls due.
+    pub is_unknown: bool,
+    /// For what must hold at every possible time, such as a token's validity.
     pub doubt: Doubt,
     /// For measuring delays.
     pub moment: Moment,
-    /// How far that is held behind the machine's monotonic clock, which has run faster than another.
-    pub lag: Millis,
     /// Half of the machines' clocks have been read after every earlier [`Moment::ms`]. `None` in a cluster so small
     /// that each commit does that for its own writes.
     pub unchecked_from: Option<Millis>,
-    /// A time that has surely come, even if the doubt has no proven end.
-    pub passed: UnixMs,
-    /// When this node last saw a clock jump, or differ from its own. 0 if it never has.
-    pub disputed_at: UnixMs,
+    /// In such a larger cluster, over half of the machines have been silent for a while.
+    pub lacks_referees: bool,
     /// Since then this node has found two machines' clocks to have fallen behind. 0 if it never has.
     pub fell_behind_at: UnixMs,
     /// The cluster may have other machines, but this process has not heard any of their clocks.
@@ -38,13 +37,13 @@ pub struct Now {
     pub set_back: Millis,
     /// How much earlier and how much later it may be, if most clocks are wrong.
     pub rivals: (Millis, Millis),
-    /// How far the latest time is ahead of all other machines' clocks, if only this one's keeps a dispute so wide.
-    pub own_lead: Millis,
-    /// The last [`Moment::ms`] at which another machine's monotonic clock showed that this one's had stood still.
-    pub stood_still_by: Option<Millis>,
 }
 
 impl Now {
+    pub fn stamp(self) -> Option<UnixMs> {
+        (!self.is_unknown).then_some(self.wall)
+    }
+
     pub fn earliest(self) -> UnixMs {
         self.doubt.earliest(self.wall)
     }
@@ -54,26 +53,26 @@ impl Now {
     }
 
     pub fn floor(self) -> UnixMs {
-        self.doubt.floor(self.wall).max(self.passed)
+        self.doubt.floor(self.wall)
     }
 
     /// The last [`Moment::ms`] whose time is known for sure.
     pub fn checked_until(self) -> Option<Millis> {
         self.unchecked_from
             .map_or(Some(self.moment.ms), |ms| ms.checked_sub(1))
-            .filter(|_| !self.doubt.is_wide())
+            .filter(|_| !self.doubt.is_wide() && !self.is_unknown)
     }
 
     /// `None` if the time of what is written now needs no later check.
     pub fn unchecked_moment(self) -> Option<Moment> {
-        (self.checked_until() < Some(self.moment.ms)).then_some(self.moment)
+        self.unchecked_from.map(|_| self.moment)
     }
 }
 
-/// A reading of a monotonic clock that may stand still, as in a suspend, but never runs fast.
+/// A reading of a monotonic clock that may stand still, as in a suspend.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Moment {
-    /// Each process draws one, and takes another when its machine shows what may have been a suspend.
+    /// Each process draws one.
     #[serde(with = "postcard::fixint::le")]
     pub line: u32,
     pub ms: Millis,
@@ -146,7 +145,8 @@ impl Doubt {
     pub const SLACK: Millis = 500;
     /// Two clocks agree while they are no further apart than this.
     pub const TOLERANCE: Millis = 2 * Self::SLACK;
-    /// A node follows its own clock this far from the others. What that leaves of a second is for a missed suspend.
+    /// A clock backs a time that is this near. It is less than a witness allows, so a leader without backing refuses
+    /// events, and need not step down.
     pub const LEEWAY: Millis = 400;
     /// Two readings of a machine's clocks are not quite at once.
     pub const JITTER: Millis = 50;

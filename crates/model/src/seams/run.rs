@@ -85,10 +85,6 @@ pub trait Host {
     fn write(&mut self, id: DocId, value: Option<Json>);
     /// A query has read who calls it, so however it ends, that is for this user alone.
     fn note_user_read(&mut self);
-    /// A handler is about to read its event's time, which clocks dispute.
-    fn await_time(&mut self) -> Result<(), Blocked> {
-        Ok(())
-    }
     fn seeding(&self) -> Seeding {
         Seeding::Cluster
     }

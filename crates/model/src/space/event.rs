@@ -123,9 +123,9 @@ pub struct Event {
     /// The poster's idempotency key.
     pub key: Option<Text>,
     pub accepted_at: UnixMs,
-    /// That of `accepted_at`.
+    /// That of `accepted_at`. Only an earlier release's events have any.
     pub doubt: Doubt,
-    /// When that was read, unless it needs no later check.
+    /// When that was read, in a cluster so large that its timers wait for a later check.
     pub moment: Option<crate::time::Moment>,
     /// 1 at first, and one more for each retry of a failure.
     pub attempt: u32,

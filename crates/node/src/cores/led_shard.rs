@@ -109,9 +109,10 @@ impl LedShard {
         );
         let needs_referees = std::mem::take(&mut self.out.needs_referees);
         if self.pending.open_bytes() > 0 || self.rules.has_open_edits() {
-            // Its own clock checks no entry. Were that claimed, a suspend as long as its lead would pass.
-            let latest = now.latest() as i64 - (now.own_lead + now.moment.ms + now.lag) as i64;
-            self.claim = Some(Claim { latest, needs_referees }.and(self.claim));
+            if let Some(stamp) = now.stamp() {
+                let origin = stamp as i64 - now.moment.ms as i64;
+                self.claim = Some(Claim { origin, needs_referees }.and(self.claim));
+            }
             self.written_at.get_or_insert(now.mono);
         }
     }

@@ -1,17 +1,17 @@
 //! No copy stores an entry until another machine's clock has agreed with the time in it.
 //!
-//! A leader cannot see that its clocks have missed a suspend, but a follower can. So an append says what time its
-//! entries take it to be. A follower echoes what its own clock shows, and stores them unless that is later. The leader
-//! stores them on the echo: if it did so at once, it could crash, be elected again, and commit them unchecked.
+//! A leader cannot see that its clocks have missed a suspend, but a witness can. So an append says what time its
+//! entries take it to be as it leaves. A follower echoes what its own clock shows, and stores them if that agrees. The
+//! leader stores them on the echo: if it did so at once, it could crash, be elected again, and commit them unchecked.
 //!
-//! A slow link looks like a slow clock to the follower, but not to the leader, which reads its clock after the echo was
-//! sent. So the follower keeps the append, and the leader has the last word. An echo that has waited while the
-//! leader stood still shows too early a time, so it asks for another.
+//! A late append looks like a slow clock, so the follower keeps it. The leader then asks at each beat, and gives its word
+//! once an answer agrees with the time at which its question left. Only an answer that no delay explains counts against it.
 //!
 //! Where two copies' clocks prove too little, the leader also asks [`Referees`], and its followers wait for its word.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use raft::StateRole;
@@ -19,15 +19,15 @@ use tidewell_model::time::Origin;
 use tidewell_model::{Doubt, Millis, NodeId, Text, UnixMs, mark};
 
 use super::Group;
-use super::lead::{Follower, Leadership};
+use super::lead::Leadership;
 use crate::LogWrite;
 use crate::context::Context;
 use crate::layout::Position;
-use crate::peers::{AT_ONCE, IN_COMPANY};
+use crate::peers::IN_COMPANY;
 use crate::wire::{Append, Check, Echo, Message, RaftMessage};
 
-/// A follower that is further behind is not waited for.
-const PATIENCE: Millis = 300;
+/// A store echoes any index. With this bit, the rest says when a repeated question left, by [`Clocks::steady`].
+const REPEATED: u64 = 1 << 63;
 
 /// This node's time.
 #[derive(Clone, Copy, Debug, Default)]
@@ -36,6 +36,8 @@ pub struct Clocks {
     pub steady: Millis,
     /// That of the clock by which other nodes' entries are checked.
     pub origin: Origin,
+    /// Half of the machines' clocks have been read since, and back that time.
+    pub unchecked_from: Millis,
 }
 
 impl Clocks {
@@ -51,15 +53,17 @@ pub struct Referees {
     pub machines: Arc<BTreeMap<NodeId, Text>>,
     /// Those that are linked with this node, and have lately answered it.
     pub at_hand: Arc<[NodeId]>,
-    /// How many machines must agree, if so many answer.
+    /// How many machines must agree.
     pub needed: usize,
+    /// Over half of the machines have been silent for a while.
+    pub are_too_few: bool,
 }
 
 /// What some rows assume about the time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Claim {
-    /// It was no later than by this origin when they were written.
-    pub latest: Origin,
+    /// That of the clock which stamped them.
+    pub origin: Origin,
     /// One follower's clock is not enough.
     pub needs_referees: bool,
 }
@@ -68,19 +72,19 @@ impl Claim {
     pub fn and(self, other: Option<Self>) -> Self {
         let other = other.unwrap_or(self);
         Self {
-            latest: self.latest.min(other.latest),
+            origin: self.origin.min(other.origin),
             needs_referees: self.needs_referees || other.needs_referees,
         }
     }
 
-    fn time(self, clocks: Clocks) -> UnixMs {
-        clocks.steady.saturating_add_signed(self.latest)
+    fn time(self, steady: Millis) -> UnixMs {
+        steady.saturating_add_signed(self.origin)
     }
 }
 
-/// A claim may fall short of a clock that its leader has heard by [`Doubt::SLACK`], which this must exceed.
-fn agrees(clock: UnixMs, claimed: UnixMs) -> bool {
-    clock <= claimed.saturating_add(Doubt::TOLERANCE - Doubt::LEEWAY)
+/// Whether a clock that was read between these two claimed times allows them.
+fn agrees(clock: UnixMs, claimed: RangeInclusive<UnixMs>) -> bool {
+    clock.clamp(*claimed.start(), *claimed.end()).abs_diff(clock) <= Doubt::SLACK
 }
 
 fn echo(clocks: Clocks, term: u64, append: &Append, waits: bool) -> Message {
@@ -91,7 +95,10 @@ fn echo(clocks: Clocks, term: u64, append: &Append, waits: bool) -> Message {
 #[derive(Default)]
 pub(super) struct Echoes {
     agreed: u64,
+    /// The first that it has contradicted. Only a prompt answer to a repeated question clears that.
     disputed: Option<u64>,
+    /// Its last answer came too late to tell, and these had been asked about for as long.
+    outlasted: u64,
     /// It keeps the entries up to here, and has not been told that it may store them all.
     awaited: Option<u64>,
 }
@@ -99,6 +106,7 @@ pub(super) struct Echoes {
 struct Unagreed {
     index: u64,
     claim: Claim,
+    /// By [`Clocks::steady`].
     proposed_at: Millis,
 }
 
@@ -118,9 +126,10 @@ impl<T> Group<T> {
         if self.record.layout.quorum() > 1 {
             // While a copy moves within the leader's machine, one follower has the leader's own clock.
             let is_elsewhere = |node| node == context.me() || context.referees.machines.contains_key(&node);
-            claim.needs_referees |= !self.record.layout.nodes().all(is_elsewhere);
+            claim.needs_referees |=
+                !context.referees.are_too_few && !self.record.layout.nodes().all(is_elsewhere);
             let index = self.log().last().index + 1;
-            self.agreement.unagreed.push_back(Unagreed { index, claim, proposed_at: context.now });
+            self.agreement.unagreed.push_back(Unagreed { index, claim, proposed_at: context.clocks.steady });
             if claim.needs_referees {
                 self.ask_enough_referees(context, index);
             }
@@ -130,7 +139,7 @@ impl<T> Group<T> {
     /// The followers echo the entry anyway. Of the others, those that answered last are asked first.
     fn ask_enough_referees(&self, context: &mut Context<T>, index: u64) {
         let Some(Leadership { echoes, followers, .. }) = &self.leadership else { return };
-        let Referees { machines, at_hand, needed } = &context.referees;
+        let Referees { machines, at_hand, needed, .. } = &context.referees;
         let mut asked = BTreeSet::from_iter(
             followers.iter().filter(|it| it.keeps_up).filter_map(|it| machines.get(&it.node)),
         );
@@ -143,25 +152,41 @@ impl<T> Group<T> {
         }
     }
 
-    /// At a beat, once an entry has waited for one. The pauses double, since a saturated machine hears all answers late.
-    pub(super) fn ask_all_referees(&mut self, context: &mut Context<T>) {
-        let Some(Leadership { echoes, .. }) = &self.leadership else { return };
-        let mut waiting = self.agreement.unagreed.iter().filter(|it| it.claim.needs_referees);
-        let Some(first) = waiting.next() else { return };
-        let waited = self.agreement.asked_all_at.saturating_sub(first.proposed_at);
-        if context.now
-            < first.proposed_at
-                + (2 * waited).max(context.config.heartbeat_ms).min(waited + context.config.election_ms)
-        {
-            return;
+    /// At a beat. Says why this copy must stop leading, if its entries will get no witness.
+    pub(super) fn seek_witnesses(&mut self, context: &mut Context<T>) -> Option<&'static str> {
+        // No answer on a steadily slow link can tell more. Late answers that come all at once end with one that can.
+        let stored = self.agreed_index();
+        for echoes in self.leadership.iter_mut().flat_map(|it| it.echoes.values_mut()) {
+            if echoes.outlasted > echoes.agreed && echoes.disputed.is_none_or(|it| it <= stored) {
+                mark!("a witness on a slow link is taken at its word");
+                echoes.agreed = echoes.outlasted;
+            }
         }
-        self.agreement.asked_all_at = context.now;
-        let index = waiting.next_back().unwrap_or(first).index;
-        for node in
-            context.referees.at_hand.iter().filter(|node| echoes.get(node).is_none_or(|it| it.agreed < index))
-        {
-            context.peers.send(*node, self.id, &Message::AskClock { term: self.raft.term, index });
+        self.store_agreed(context, 0);
+        let (Leadership { echoes, followers, .. }, now) = (self.leadership.as_ref()?, context.clocks.steady);
+        let Unagreed { index, claim, proposed_at } = *self.agreement.unagreed.front()?;
+        let (beat, patience) = (context.config.heartbeat_ms, context.config.election_ms);
+        let mut asked =
+            BTreeSet::from_iter(followers.iter().map(|it| it.node).filter(|_| now >= proposed_at + beat));
+        // For referees the pauses double, since a saturated machine hears all answers late.
+        let waited = self.agreement.asked_all_at.saturating_sub(proposed_at);
+        if claim.needs_referees && now >= proposed_at + (2 * waited).max(beat).min(waited + patience) {
+            self.agreement.asked_all_at = now;
+            asked.extend(context.referees.at_hand.iter());
         }
+        for node in asked {
+            context.peers.send(
+                node,
+                self.id,
+                &Message::AskClock { term: self.raft.term, index: REPEATED | now },
+            );
+        }
+        if claim.needs_referees && context.referees.are_too_few && now > proposed_at + patience {
+            return Some("too few machines tell their time");
+        }
+        // By then a store whose own clock is wrong has found that out.
+        let is_refuted = now > proposed_at + patience && echoes.values().any(|it| it.disputed == Some(index));
+        is_refuted.then_some("another store's clock disagrees")
     }
 
     /// The last entry that may be stored.
@@ -178,13 +203,13 @@ impl<T> Group<T> {
     pub(super) fn check_of(&self, context: &Context<T>, append: &Append, wants_echo: bool) -> Option<Check> {
         let unagreed = self.agreement.unagreed.iter().take_while(|it| it.index <= append.last_index());
         let claim = unagreed.fold(None, |all, it| Some(it.claim.and(all)))?;
-        Some(Check { time: claim.time(context.clocks), awaits_word: claim.needs_referees, wants_echo })
+        Some(Check { time: claim.time(context.clocks.steady), awaits_word: claim.needs_referees, wants_echo })
     }
 
     /// Returns whether this copy may store the entries now.
     pub(super) fn check(&self, context: &mut Context<T>, leader: NodeId, term: u64, append: &Append) -> bool {
         let Some(Check { time, awaits_word, wants_echo }) = append.check else { return true };
-        let may_store = !awaits_word && agrees(context.clocks.time(), time);
+        let may_store = !awaits_word && agrees(context.clocks.time(), time..=time);
         if wants_echo || !may_store {
             context.peers.send(leader, self.id, &echo(context.clocks, term, append, !may_store));
         }
@@ -220,13 +245,15 @@ impl<T> Group<T> {
                 return None;
             }
             RaftMessage::Append(ref append) => self.on_agreed(context, from, term, append.last_index()),
-            // The echo or its answer may have been lost, or this node's clock may have been set.
+            // The echo or the leader's word may have been lost.
             _ => {
                 if let Some(append) = self.agreement.kept.back() {
-                    // An echo that waits lets a longer suspend pass, unless referees judge the entry too.
-                    let due =
-                        if append.check.is_some_and(|it| it.awaits_word) { IN_COMPANY } else { AT_ONCE };
-                    context.peers.send_by(due, from, self.id, &echo(context.clocks, term, append, true));
+                    context.peers.send_by(
+                        IN_COMPANY,
+                        from,
+                        self.id,
+                        &echo(context.clocks, term, append, true),
+                    );
                 }
             }
         }
@@ -247,27 +274,40 @@ impl<T> Group<T> {
         }
     }
 
-    /// The sender read its clock when it had heard of that entry, so after all up to there were written.
+    /// The last waiting entry that was written before the echo was asked for, and the earliest that it can have been asked for.
+    fn question_of(&self, echo: Echo) -> Option<(u64, Millis)> {
+        let mut waiting = self.agreement.unagreed.iter().rev();
+        match echo.index.checked_sub(REPEATED) {
+            Some(asked_at) => Some((waiting.find(|it| it.proposed_at < asked_at)?.index, asked_at)),
+            None => waiting.find(|it| it.index <= echo.index).map(|it| (it.index, it.proposed_at)),
+        }
+    }
+
     pub(super) fn on_echo(&mut self, context: &mut Context<T>, from: NodeId, echo: Echo) {
-        let is_own = echo.term == self.raft.term && echo.index <= self.log().last().index;
-        let stored = self.agreed_index();
+        let (question, now, stored) = (self.question_of(echo), context.clocks.steady, self.agreed_index());
+        let is_own = echo.term == self.raft.term
+            && echo.index.checked_sub(REPEATED).map_or(echo.index <= self.log().last().index, |at| at <= now);
         let Some(leadership) = self.leadership.as_mut().filter(|_| is_own) else { return };
         let echoes = leadership.echoes.entry(from).or_default();
-        let may_have_waited =
-            self.agreement.unagreed.front().is_some_and(|it| it.proposed_at <= context.woke_at);
         echoes.awaited = echoes.awaited.max(echo.waits.then_some(echo.index));
-        if echo.waits && may_have_waited && echo.index > stored {
-            mark!("a leader that has stood still asks for a clock again");
-            return context.peers.send(
-                from,
-                self.id,
-                &Message::AskClock { term: echo.term, index: echo.index },
-            );
+        if let Some((last, asked_at)) = question {
+            // Or a time that is ahead would pass once it had come, on a follower's later echo of the same entry.
+            let mut is_in_time = echo.index >= REPEATED || echoes.disputed.is_none_or(|it| it <= stored);
+            let first = echoes.agreed + 1;
+            for entry in self.agreement.unagreed.iter().filter(|it| (first..=last).contains(&it.index)) {
+                let asked = entry.claim.time(asked_at);
+                is_in_time &= agrees(echo.clock, asked..=asked);
+                if is_in_time {
+                    (echoes.agreed, echoes.disputed) =
+                        (entry.index, echoes.disputed.filter(|&it| it > entry.index));
+                } else if !agrees(echo.clock, asked..=entry.claim.time(now)) {
+                    echoes.disputed = Some(entry.index);
+                    break;
+                } else if asked_at - entry.proposed_at >= now - asked_at {
+                    echoes.outlasted = echoes.outlasted.max(entry.index);
+                }
+            }
         }
-        let mut seen = self.agreement.unagreed.iter().take_while(|it| it.index <= echo.index);
-        echoes.disputed =
-            seen.find(|it| !agrees(echo.clock, it.claim.time(context.clocks))).map(|it| it.index);
-        echoes.agreed = echoes.agreed.max(echoes.disputed.map_or(echo.index, |index| index - 1));
         if !self.store_agreed(context, 0) && echo.waits && echo.index <= self.agreed_index() {
             self.give_word(context);
         }
@@ -296,26 +336,16 @@ impl<T> Group<T> {
 
     /// For the first entry that waits.
     fn is_agreed(&self, context: &Context<T>, &Unagreed { index, claim, proposed_at }: &Unagreed) -> bool {
-        let Some(Leadership { echoes, followers, .. }) = &self.leadership else { return false };
-        let agreeing = || echoes.iter().filter(|(_, it)| it.agreed >= index).map(|(node, _)| node);
-        let has_any = agreeing().next().is_some();
-        if !has_any || !claim.needs_referees {
-            return has_any;
-        }
-        let Referees { machines, at_hand, needed } = &context.referees;
-        if BTreeSet::from_iter(agreeing().filter_map(|node| machines.get(node))).len() >= *needed {
-            return true;
-        }
-        let keeps_up = |it: &&Follower| {
-            self.record.layout.is_voter(it.node) && !context.peers.is_silent(it.node) && it.lag <= PATIENCE
-        };
-        let mut expected = followers.iter().filter(keeps_up).map(|it| &it.node).chain(at_hand.iter());
-        let is_overdue = context.now > proposed_at + 3 * context.config.election_ms;
-        !self.is_disputed(index) && (is_overdue || expected.all(|node| agreeing().any(|it| it == node)))
-    }
-
-    fn is_disputed(&self, index: u64) -> bool {
-        self.leadership.iter().flat_map(|it| it.echoes.values()).any(|it| it.disputed == Some(index))
+        let Some(Leadership { echoes, .. }) = &self.leadership else { return false };
+        let mut witnesses =
+            echoes.iter().filter(|(_, it)| it.agreed >= index).map(|(node, _)| node).peekable();
+        let (Referees { machines, needed, .. }, clocks) = (&context.referees, context.clocks);
+        let claimed = claim.time(clocks.steady);
+        // The node's own comparison stands in for referees that it does not reach.
+        witnesses.peek().is_some()
+            && (!claim.needs_referees
+                || BTreeSet::from_iter(witnesses.filter_map(|node| machines.get(node))).len() >= *needed
+                || clocks.unchecked_from > proposed_at && agrees(clocks.time(), claimed..=claimed))
     }
 
     fn give_word(&mut self, context: &mut Context<T>) {
@@ -335,13 +365,6 @@ impl<T> Group<T> {
                 &Message::Agreed { term, index },
             );
         }
-    }
-
-    /// By then a store whose own clock is wrong has found that out.
-    pub(super) fn is_time_refuted(&self, context: &Context<T>) -> bool {
-        self.agreement.unagreed.front().is_some_and(|first| {
-            context.now > first.proposed_at + context.config.election_ms && self.is_disputed(first.index)
-        })
     }
 
     /// To Raft that is a leader which crashed before it had written them.

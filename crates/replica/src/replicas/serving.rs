@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidewell_model::following::LogClaim;
-use tidewell_model::{Doubt, Millis, NodeId, ShardId, SpaceHash};
+use tidewell_model::{Millis, NodeId, ShardId, SpaceHash};
 
 use super::Replicas;
 use crate::{AppliedLog, Claim, Clocks, Engine, Leader, Part, Referees};
@@ -35,9 +35,6 @@ impl<E: Engine, T> Replicas<E, T> {
 
     /// They must have been read after the messages that follow had come.
     pub fn set_clocks(&mut self, clocks: Clocks, referees: Referees) {
-        if clocks.steady > self.context.clocks.steady + Doubt::LEEWAY {
-            self.context.woke_at = self.context.now;
-        }
         (self.context.clocks, self.context.referees) = (clocks, referees);
     }
 

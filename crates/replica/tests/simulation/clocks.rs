@@ -4,51 +4,105 @@ use tidewell_model::Millis;
 use tidewell_replica::Claim;
 
 use crate::cluster::{Cluster, STEP_MS};
-use crate::recovery::pass;
+use crate::recovery::{deliver, pass};
 use crate::serving::usual;
 
-/// Whether a write is released whose leader is so far `behind`.
-fn is_released_after(behind: i64, trouble: impl FnOnce(&mut Cluster)) -> bool {
-    let mut cluster = Cluster::new(1, 3, 1, usual);
-    cluster.claim = Some(Claim { latest: 0, needs_referees: false });
-    // The followers have missed nothing.
-    (1..3).for_each(|node| cluster.nodes[node].clock_error_ms = behind);
-    let before = cluster.history.released;
-    assert!(cluster.begin(0, 0, true));
-    trouble(&mut cluster);
-    cluster.run(5_000);
-    cluster.history.released > before
+#[derive(Debug, PartialEq)]
+enum Fate {
+    /// Under the leader that made it.
+    Released,
+    Dropped,
+}
+use Fate::*;
+
+/// What becomes of a write whose leader is so far `behind`. Referees make no difference.
+fn fate_after(behind: i64, trouble: impl Fn(&mut Cluster)) -> Fate {
+    let [plain, refereed] = [false, true].map(|needs_referees| {
+        let mut cluster = Cluster::new(1, 3, 1, usual);
+        cluster.claim = Some(Claim { origin: 0, needs_referees });
+        // The followers have missed nothing.
+        (1..3).for_each(|node| cluster.nodes[node].clock_error_ms = behind);
+        let (before, term) = (cluster.history.released, cluster.core(0).leader(1).unwrap().term());
+        assert!(cluster.begin(0, 0, true));
+        trouble(&mut cluster);
+        cluster.run(5_000);
+        if cluster.history.released == before {
+            return Dropped;
+        }
+        assert_eq!(cluster.core(0).leader(1).map(|it| it.term()), Some(term));
+        Released
+    });
+    assert_eq!(plain, refereed);
+    plain
 }
 
-/// The leader stands still for `pause` once it has sent the write.
-fn is_released(behind: i64, pause: Millis) -> bool {
-    is_released_after(behind, |cluster| {
+/// Until a write is released, or for six seconds. What is then under way is lost.
+fn slow_down(cluster: &mut Cluster, from_leader: Millis, to_leader: Millis) {
+    let (mut under_way, before, until) = (Vec::new(), cluster.history.released, cluster.now + 6_000);
+    while cluster.history.released == before && cluster.now < until {
+        cluster.parked = Some(Vec::new());
         cluster.run(STEP_MS);
-        cluster.nodes[0].paused_until = cluster.now + pause;
-    })
+        let (now, sent) = (cluster.now, cluster.parked.take().unwrap());
+        under_way
+            .extend(sent.into_iter().map(|it| (now + if it.0 == 0 { from_leader } else { to_leader }, it)));
+        deliver(cluster, under_way.extract_if(.., |it| it.0 <= now).map(|it| it.1).collect());
+    }
 }
 
 #[test]
-fn a_missed_suspend_passes_only_if_it_leaves_part_of_a_second_to_a_fast_clock() {
-    assert!(is_released(550, 0) && !is_released(700, 0));
+fn a_time_passes_only_within_half_a_second_of_a_witness() {
+    let fates = [-600, -450, 450, 600].map(|behind| fate_after(behind, |_| {}));
+    assert_eq!(fates, [Dropped, Released, Released, Dropped]);
 }
 
 #[test]
 fn a_pause_of_the_leader_hides_no_missed_suspend() {
-    assert!(is_released(0, 700) && !is_released(1_200, 700));
+    let pause = |cluster: &mut Cluster| {
+        cluster.run(STEP_MS);
+        cluster.nodes[0].paused_until = cluster.now + 600;
+    };
+    assert_eq!([0, 1_050].map(|behind| fate_after(behind, pause)), [Released, Dropped]);
 }
 
-/// The leader sees the same if its time is right, and its append is held back.
 #[test]
-#[should_panic(expected = "known issue: the suspend has passed")]
-fn known_issue_an_echo_that_is_held_back_hides_a_missed_suspend() {
-    let is_released = is_released_after(1_200, |cluster| {
+fn an_echo_that_is_held_back_hides_no_missed_suspend() {
+    let hold_back = |cluster: &mut Cluster| {
         cluster.parked = Some(Vec::new());
         cluster.run(STEP_MS);
         pass(cluster, &[(0, 1), (0, 2)]);
-        cluster.run(650);
+        cluster.run(600);
         pass(cluster, &[(1, 0), (2, 0)]);
         cluster.parked = None;
-    });
-    assert!(!is_released, "known issue: the suspend has passed");
+    };
+    assert_eq!([0, 1_100].map(|behind| fate_after(behind, hold_back)), [Released, Dropped]);
+}
+
+#[test]
+fn followers_that_are_starved_cost_a_right_leader_nothing_but_time() {
+    let starve = |cluster: &mut Cluster| {
+        let before = cluster.history.released;
+        for _ in 0..3 {
+            (1..3).for_each(|node| cluster.nodes[node].paused_until = cluster.now + 1_200);
+            cluster.run(1_200 + 2 * STEP_MS);
+        }
+        assert!(cluster.history.released > before);
+    };
+    assert_eq!(fate_after(0, starve), Released);
+}
+
+#[test]
+fn a_link_that_stays_slow_commits() {
+    for (from_leader, to_leader) in [(650, 0), (0, 650), (650, 650)] {
+        let fate = fate_after(0, |cluster| {
+            let before = cluster.history.released;
+            slow_down(cluster, from_leader, to_leader);
+            assert!(cluster.history.released > before, "{from_leader}, {to_leader}");
+        });
+        assert_eq!(fate, Released);
+    }
+}
+
+#[test]
+fn a_slow_link_hides_no_suspend_that_is_longer_than_its_way_back() {
+    assert_eq!(fate_after(1_200, |cluster| slow_down(cluster, 650, 600)), Dropped);
 }

@@ -173,8 +173,12 @@ impl Cluster {
             core.note_version(self.version);
             let others = (0..self.nodes.len()).filter(|&it| it != node);
             let machines = Arc::new(others.clone().map(|it| (id(it), it.to_string().into())).collect());
-            let referees =
-                Referees { machines, at_hand: others.map(id).collect(), needed: (self.nodes.len() - 1) / 2 };
+            let referees = Referees {
+                machines,
+                at_hand: others.map(id).collect(),
+                needed: (self.nodes.len() - 1) / 2,
+                are_too_few: false,
+            };
             self.nodes[node] = Node { disk, core: Some(core), referees, ..Node::default() };
         }
     }
@@ -368,7 +372,10 @@ impl Cluster {
         let _span = tracing::info_span!("node", at, now).entered();
         let number = core.start_number();
         core.tick(now);
-        core.set_clocks(Clocks { steady: EPOCH + now, origin: node.clock_error_ms }, node.referees.clone());
+        core.set_clocks(
+            Clocks { steady: EPOCH + now, origin: node.clock_error_ms, unchecked_from: 0 },
+            node.referees.clone(),
+        );
         node.inbox.drain(..).for_each(|(from, bytes)| core.receive(id(from), bytes));
         while let Some((_, token)) = node.syncs.pop_front_if(|(due, _)| *due <= now && !node.disk_is_stuck) {
             node.disk.log.sync(token);

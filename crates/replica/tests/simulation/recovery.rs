@@ -39,7 +39,7 @@ fn unpark(cluster: &mut Cluster, link: (usize, usize)) -> Vec<(usize, usize, Byt
     cluster.parked.as_mut().unwrap().extract_if(.., |(from, to, _)| (*from, *to) == link).collect()
 }
 
-fn deliver(cluster: &mut Cluster, envelopes: Vec<(usize, usize, Bytes)>) {
+pub fn deliver(cluster: &mut Cluster, envelopes: Vec<(usize, usize, Bytes)>) {
     envelopes.into_iter().for_each(|(from, to, bytes)| cluster.core(to).receive(id(from), bytes));
 }
 

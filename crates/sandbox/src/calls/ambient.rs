@@ -7,7 +7,6 @@ use tidewell_model::Json;
 use tidewell_model::event::{Event, LogLevel, LogLine, Source};
 
 use super::{Refusal, Run, Task};
-use crate::mailbox::Question;
 use crate::value::{Arguments, Reply};
 
 const LOG_LINES: usize = 256;
@@ -89,16 +88,14 @@ pub fn describe(event: &Event, confined_in: Option<&tidewell_model::Name>) -> Js
 }
 
 impl Run {
-    pub(super) fn await_time(&self) -> Result<(), Refusal> {
-        if self.job.event("").is_ok_and(|event| event.doubt.is_disputed()) {
-            self.mailbox.lock().ask(Question::Time).map_err(|_| Refusal::Blocked)?;
-        }
-        Ok(())
-    }
-
     pub(super) fn now(&self, reply: &mut Reply<'_>) -> Result<(), Refusal> {
-        self.await_time()?;
-        reply.float(self.event_or_deploy("the current time")?.map_or(0, |event| event.accepted_at) as f64);
+        let event = self.event_or_deploy("the current time")?;
+        if event.is_some_and(|event| event.doubt.is_disputed()) {
+            let message = "an earlier release accepted this event while clocks disagreed, so its time is not known: \
+                retry it, which gives it a new one";
+            return Err(Refusal::Forbidden(message.into()));
+        }
+        reply.float(event.map_or(0, |event| event.accepted_at) as f64);
         Ok(())
     }
 

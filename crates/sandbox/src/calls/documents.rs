@@ -128,7 +128,6 @@ impl Run {
             Question::GetMany(ids) => self.job.permit(ids.iter().map(|id| Access::Read(id))),
             Question::List(query) => self.job.permit([Access::Read(&query.prefix)]),
             Question::Index(query) => self.job.permit([Access::Read(&query.index)]),
-            Question::Time => Ok(()),
         }?;
         let mut letters = self.mailbox.lock();
         letters.held_bytes = self.output_bytes + self.views.held_bytes();

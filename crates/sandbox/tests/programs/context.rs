@@ -76,6 +76,16 @@ fn a_handler_knows_where_and_why_it_runs() {
 }
 
 #[test]
+fn a_time_that_an_earlier_release_stored_in_a_dispute_fails_only_a_run_that_reads_it() {
+    let mut space = Space::new();
+    space.event.doubt.later = 5_000;
+    assert_eq!(space.result("return ctx.event.seq"), "5");
+    for body in ["try { return Date.now() } catch {}", "return ctx.event.acceptedAt"] {
+        assert!(space.error(body).message.contains("while clocks disagreed"), "{body}");
+    }
+}
+
+#[test]
 fn reads_see_the_runs_own_writes_as_private_copies() {
     let mut space = Space::new();
     for (id, value) in [("t/1", "1"), ("t/2", "[2]"), ("t/3", "3"), ("u", "null")] {

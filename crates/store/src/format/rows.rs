@@ -456,7 +456,7 @@ pub struct PendingRequest {
 pub type TimerKey = (UnixMs, u64);
 /// A timer that is due this late is held: the rest is a reading of its space's stopwatch.
 pub const HELD: u64 = 1 << 62;
-/// One that is due this late waits for the verdict on its cancel: the rest is the date that it is listed with.
+/// Formats 4 and 5 kept a timer under this date or a later one while its cancel was open.
 pub const OPEN: u64 = 3 * HELD;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -472,17 +472,16 @@ pub struct Deadline {
     pub event: Seq,
     pub start: Stamp,
     pub delay: Millis,
-    /// That of a cancel which has yet to be judged.
+    /// That of a cancel which an earlier release's doubts have left open.
     pub cancel: Option<Stamp>,
 }
 
-/// What was known of the time when an event was accepted.
+/// When an event was accepted. Only earlier releases stored a doubt, or a suspicion.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     pub at: UnixMs,
     pub doubt: Doubt,
     pub moment: Option<Moment>,
-    /// Its doubt was added later, and so does not show whether that clock stood still.
     pub is_suspect: bool,
 }
 

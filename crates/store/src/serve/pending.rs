@@ -13,7 +13,6 @@ use crate::problem::Result;
 
 impl Snapshot<'_> {
     /// A held timer is listed among the others, under the date that it is expected to get.
-    /// Those with an open cancel come last, and only in a doubt: otherwise they are about to go.
     fn timers(&self, after: Option<TimerKey>, limit: u32) -> Result<Page<Pending>> {
         let dated =
             self.timers_in(&Span::all().after(after.as_ref()).before(Some(&HELD)), limit, |due| due)?;
@@ -21,14 +20,7 @@ impl Snapshot<'_> {
         let held = after
             .map(|(date, number)| (HELD.saturating_add(stopwatch.reading_at(date)).min(OPEN - 1), number));
         let span = Span::all().after(Some(&held.unwrap_or((HELD, 0)))).before(Some(&OPEN));
-        let mut pages = vec![dated, self.timers_in(&span, limit, |due| stopwatch.date_of(due - HELD))?];
-        if self.now.doubt.is_wide() {
-            pages.push(self.timers_in(
-                &Span::all().after(after.max(Some((OPEN, 0))).as_ref()),
-                limit,
-                |due| due,
-            )?);
-        }
+        let pages = [dated, self.timers_in(&span, limit, |due| stopwatch.date_of(due - HELD))?];
         let end =
             pages.iter().filter(|page| page.more).filter_map(|page| Some(page.items.last()?.place)).min();
         let mut items = Vec::from_iter(pages.into_iter().flat_map(|page| page.items));
@@ -45,13 +37,9 @@ impl Snapshot<'_> {
             Ok(pair_in(key).zip(decode(row)).map(
                 |((due, number), Timer { sender, key, target, letter, .. })| {
                     let (due, to) = (date_of(due), format!("{target}/{}/{}", letter.program, letter.stream));
-                    let what = PendingEffect::Timer {
-                        key,
-                        to,
-                        payload: letter.payload,
-                        cancel_in_doubt: due >= OPEN,
-                    };
-                    Pending { due: due % OPEN, place: (due, number), program: sender, what }
+                    let what =
+                        PendingEffect::Timer { key, to, payload: letter.payload, cancel_in_doubt: false };
+                    Pending { due, place: (due, number), program: sender, what }
                 },
             ))
         })

@@ -67,7 +67,7 @@ impl Shard {
             || self.deletions.any_is_under_way()
             || self.counts.any_is_due_by(now.mono + span)
             || self.deferrals.first_due(now.mono + span).is_some()
-            || self.timers.first_due(now.floor() + span).is_some()
+            || !now.is_unknown && self.timers.first_due(now.floor() + span).is_some()
             || self.held_timers.first_due(now, span).is_some()
             || self.waiters.any_lapses_by(now.mono + span)
     }
@@ -163,7 +163,7 @@ impl Shard {
     }
 
     fn fire_timers(&mut self, context: &mut Context<'_>) {
-        let now = context.now.floor();
+        let Some(now) = context.now.stamp().map(|_| context.now.floor()) else { return };
         // Each has one turn, since a second batch would have to wait behind a marker.
         let mut unfinished = Vec::new();
         while let Some(space) = self.timers.first_due(now) {

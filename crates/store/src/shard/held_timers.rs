@@ -30,7 +30,8 @@ impl HeldTimers {
     }
 
     pub fn first_due(&self, now: Now, within: Millis) -> Option<Name> {
-        // None gets a date then, so a look only settles cancels and writes the stopwatch down.
+        now.stamp()?;
+        // None gets a date then, so a look only writes the stopwatch down.
         let pause = if now.set_back > 0 { RETRY_AFTER } else { 0 };
         self.due
             .first_due(now.moment.ms + within)

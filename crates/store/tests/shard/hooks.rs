@@ -134,7 +134,7 @@ fn a_time_that_no_clock_supports_is_refused_although_one_has_differed() {
     world.jump(DAY);
     let now = world.now.wall;
     for rivals in [(0, 0), (40_000, 40_000)] {
-        (world.now.disputed_at, world.now.rivals) = (now, rivals);
+        world.now.rivals = rivals;
         for at in [now - 400_000, now + 400_000] {
             assert_eq!(code_of(world.call("a", signed(SECRET, "id", at))), ErrorCode::Unauthorized);
         }

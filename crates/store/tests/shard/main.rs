@@ -25,6 +25,7 @@ mod known_keys;
 mod leases;
 mod loads;
 mod notes;
+mod old_doubts;
 mod periods;
 mod pins;
 mod programs;

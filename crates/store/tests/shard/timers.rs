@@ -219,81 +219,42 @@ fn a_timer_waits_for_as_long_as_the_clock_may_be_ahead() {
     assert_eq!(sent(world), ["1", "2"]);
 }
 
-#[test]
-fn an_event_that_may_have_been_accepted_in_time_cancels() {
-    in_every_mode(|world| {
-        world.install("a");
-        world.emit("a", vec![send_later("1", 5_000, Some("k"))]);
-        let right = world.now;
-        (world.now.wall, world.now.doubt.earlier) = (right.wall + 60_000, 60_000);
-        world.post("a");
-        (world.now.wall, world.now.doubt) = (right.wall, Doubt::NONE);
-        world.change_leader();
-        run_next(world, vec![cancel()]);
-        world.pass(6_000);
-        assert_eq!(sent(world), [""; 0]);
-    });
-}
-
-#[test]
-fn a_delay_counts_from_the_latest_time_at_which_its_event_may_have_been_accepted() {
-    // The clock is a minute behind, or it is right and the doubt ends before the run.
-    for behind in [60_000, 0] {
-        let world = &mut World::new(Mode::Warm);
-        world.install("a");
-        (world.now.wall, world.now.doubt.later) = (world.now.wall - behind, 60_000);
-        world.post("a");
-        (world.now.wall, world.now.doubt) = (world.now.wall + behind, Doubt::NONE);
-        run_next(world, vec![send_later("1", 1_000, None)]);
-        world.pass(900);
-        assert_eq!(sent(world), [""; 0]);
-        world.pass(200);
-        assert_eq!(sent(world), ["1"]);
-    }
-}
-
 pub const HOUR: u64 = 3_600_000;
-const WIDE_DOUBTS: [Doubt; 4] = [
-    Doubt { later: HOUR, ..Doubt::NONE },
-    Doubt { earlier: HOUR, ..Doubt::NONE },
-    Doubt { proven: Proven::Earliest, ..Doubt::NONE },
-    Doubt { proven: Proven::Neither, ..Doubt::NONE },
-];
 
 #[test]
-fn a_timer_that_is_set_in_doubt_takes_its_delay_whatever_the_time_turns_out_to_be() {
-    for doubt in WIDE_DOUBTS {
-        for step in [None, Some(0), Some(HOUR as i64), Some(-(HOUR as i64))] {
-            in_every_mode(|world| {
-                world.install("a");
-                world.now.doubt = doubt;
-                world.emit("a", vec![send_later("2", 2_000, Some("k")), send_later("1", 1_000, None)]);
-                world.pass(500);
-                if let Some(step) = step {
-                    (world.now.wall, world.now.doubt) =
-                        (world.now.wall.saturating_add_signed(step), Doubt::NONE);
-                }
-                world.pass(400);
-                assert_eq!(sent(world), [""; 0]);
-                world.pass(200);
-                assert_eq!(sent(world), ["1"]);
-                world.pass(1_000);
-                assert_eq!(sent(world), ["1", "2"]);
-                assert!(world.keys(Table::Queues, "a", 't').is_empty());
-                assert!(world.keys(Table::Data, "a", 'k').is_empty());
-            });
-        }
+fn a_held_timer_takes_its_delay_whatever_the_time_turns_out_to_be() {
+    for step in [None, Some(0), Some(HOUR as i64), Some(-(HOUR as i64))] {
+        in_every_mode(|world| {
+            world.install("a");
+            world.now.unchecked_from = Some(0);
+            world.emit("a", vec![send_later("2", 2_000, Some("k")), send_later("1", 1_000, None)]);
+            world.pass(500);
+            if let Some(step) = step {
+                world.now.wall = world.now.wall.saturating_add_signed(step);
+                world.now.unchecked_from = Some(world.now.moment.ms);
+            }
+            world.pass(400);
+            assert_eq!(sent(world), [""; 0]);
+            // The stopwatch loses what it had not written down when the clocks went back.
+            let lost = if step.is_some_and(|step| step < 0) { 500 } else { 0 };
+            world.pass(200 + lost);
+            assert_eq!(sent(world), ["1"]);
+            world.pass(1_000);
+            assert_eq!(sent(world), ["1", "2"]);
+            assert!(world.keys(Table::Queues, "a", 't').is_empty());
+            assert!(world.keys(Table::Data, "a", 'k').is_empty());
+        });
     }
 }
 
 #[test]
 fn a_new_leader_takes_a_held_timer_over_without_trusting_its_own_monotonic_clock() {
-    for doubt in [Doubt::NONE, WIDE_DOUBTS[3]] {
+    for unchecked_from in [0, HOUR + 1] {
         let world = &mut World::new(Mode::Warm);
         world.install("a");
-        world.now.doubt = WIDE_DOUBTS[0];
+        world.now.unchecked_from = Some(0);
         world.emit("a", vec![send_later("1", 1_000, None)]);
-        (world.now.mono, world.now.doubt) = (world.now.mono + HOUR, doubt);
+        (world.now.mono, world.now.unchecked_from) = (world.now.mono + HOUR, Some(unchecked_from));
         world.now.moment = Moment { line: 1, ms: HOUR };
         world.change_leader();
         world.pass(900);
@@ -305,38 +266,19 @@ fn a_new_leader_takes_a_held_timer_over_without_trusting_its_own_monotonic_clock
 
 #[test]
 fn a_timer_that_was_held_can_be_cancelled_before_and_after_it_gets_its_date() {
-    for doubt in [Doubt::NONE, WIDE_DOUBTS[3]] {
+    for is_checked in [false, true] {
         in_every_mode(|world| {
             world.install("a");
-            world.now.doubt = WIDE_DOUBTS[0];
+            world.now.unchecked_from = Some(0);
             world.emit("a", vec![send_later("1", 1_000, Some("k")), send_later("2", 1_000, None)]);
-            world.now.doubt = doubt;
+            world.pass(10);
+            world.now.unchecked_from = Some(if is_checked { world.now.moment.ms } else { 0 });
             world.pass(100);
             world.emit("a", vec![cancel()]);
             world.pass(2_000);
             assert_eq!(sent(world), ["2"]);
         });
     }
-}
-
-#[test]
-fn a_time_that_too_few_clocks_vouch_for_fires_no_timer_and_starts_no_delay() {
-    let world = &mut World::new(Mode::Warm);
-    world.install("a");
-    world.emit("a", vec![send_later("1", 1_000, None)]);
-    let right = world.now.wall;
-    (world.now.wall, world.now.doubt.proven) = (right + HOUR, Proven::Neither);
-    world.pass(100);
-    world.now.wall -= 2 * HOUR;
-    world.post("a");
-    (world.now.wall, world.now.doubt) = (world.now.wall + HOUR, Doubt::NONE);
-    run_next(world, vec![send_later("2", 2_000, None)]);
-    world.pass(800);
-    assert_eq!(sent(world), [""; 0]);
-    world.pass(1_000);
-    assert_eq!(sent(world), ["1"]);
-    world.pass(300);
-    assert_eq!(sent(world), ["1", "2"]);
 }
 
 #[test]
@@ -353,14 +295,13 @@ fn a_doubt_after_an_events_acceptance_lets_no_late_event_cancel_its_timer() {
     assert_eq!(sent(world), ["1"]);
 }
 
-/// Its monotonic clock would have missed a suspend of that length too.
+/// Clocks that were all behind and are set right look the same, so the timer fires then too.
 #[test]
-#[should_panic(expected = "known issue: it has fired early")]
-fn known_issue_a_clock_that_was_behind_from_the_start_fires_a_timer_when_it_is_set_right() {
+fn a_timer_that_fell_due_while_all_machines_slept_fires_when_they_wake() {
     let world = &mut World::new(Mode::Warm);
     world.install("a");
     world.emit("a", vec![send_later("1", 30_000, None)]);
     world.now.wall += HOUR;
     world.pass(100);
-    assert!(sent(world).is_empty(), "known issue: it has fired early");
+    assert_eq!(sent(world), ["1"]);
 }

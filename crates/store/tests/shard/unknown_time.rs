@@ -1,23 +1,23 @@
-//! A leader that has heard too few clocks to prove any time.
+//! A leader that does not know the time.
 
 use std::sync::Arc;
 
 use tidewell_model::outbox::Effect;
 use tidewell_model::request::Request;
 use tidewell_model::wave::{Verdict, Wave};
-use tidewell_model::{Doubt, ErrorCode, Millis, Proven};
+use tidewell_model::{ErrorCode, Millis};
 
 use crate::http::{answer, requesting};
 use crate::shorthand::*;
-use crate::timers::{HOUR, cancel, finish_marker, run_next, sent};
+use crate::timers::{HOUR, cancel, run_next, sent};
 use crate::world::*;
 
 fn lose_the_time(world: &mut World, ahead: Millis) {
-    (world.now.wall, world.now.doubt.proven) = (world.now.wall + ahead, Proven::Neither);
+    (world.now.wall, world.now.is_unknown) = (world.now.wall + ahead, true);
 }
 
 fn find_the_time(world: &mut World, ahead: Millis) {
-    (world.now.wall, world.now.doubt) = (world.now.wall - ahead, Doubt::NONE);
+    (world.now.wall, world.now.is_unknown) = (world.now.wall - ahead, false);
 }
 
 fn timeouts() -> Vec<Effect> {
@@ -75,53 +75,38 @@ fn a_late_cancel_is_refused_under_clocks_that_are_behind() {
 }
 
 #[test]
-fn a_space_takes_events_while_only_timers_without_a_key_have_a_date() {
-    in_every_mode(|world| {
-        world.install("a");
-        world.emit("a", vec![send_later("1", 1_000, None)]);
-        lose_the_time(world, HOUR);
-        world.emit("a", vec![send_later("2", 2 * HOUR, Some("k"))]);
-        world.post("a");
-        world.emit("a", vec![cancel()]);
-        run_next(world, vec![]);
-        find_the_time(world, HOUR);
-        world.pass(10);
-        world.now.wall += 3 * HOUR;
-        world.pass(10);
-        assert_eq!(sent(world), ["1"]);
-    });
+fn no_event_is_accepted_and_no_timer_fires_but_writes_and_runs_go_on() {
+    for unchecked_from in [None, Some(0)] {
+        in_every_mode(|world| {
+            world.install("a");
+            world.now.unchecked_from = unchecked_from;
+            world.emit("a", timeouts());
+            world.post("a");
+            lose_the_time(world, HOUR);
+            refuses_posts(world);
+            world.put("a", "doc", "1");
+            run_next(world, vec![]);
+            world.pass(2_000);
+            assert_eq!(sent(world), [""; 0]);
+            find_the_time(world, HOUR);
+            world.pass(10);
+            assert_eq!(sent(world), ["1", "2"]);
+        });
+    }
 }
 
 #[test]
-fn a_cancel_that_a_fast_clock_has_accepted_counts_however_late_it_runs() {
+fn without_referees_only_a_space_that_has_had_a_timer_with_a_key_refuses_events() {
     in_every_mode(|world| {
         world.install("a");
-        lose_the_time(world, HOUR);
+        world.install("c");
+        world.now.unchecked_from = Some(0);
         world.emit("a", timeouts());
-        world.post("a");
-        find_the_time(world, HOUR);
-        world.pass(2_000);
-        run_next(world, vec![cancel()]);
-        finish_marker(world);
-        assert_eq!(sent(world), ["1"]);
+        world.now.lacks_referees = true;
+        refuses_posts(world);
+        world.emit("c", vec![send_later("1", 1_000, None)]);
+        world.post("c");
     });
-}
-
-#[test]
-fn a_held_timer_falls_due_and_hides_no_event_that_has_a_time() {
-    let world = &mut World::new(Mode::Warm);
-    world.install("a");
-    lose_the_time(world, 0);
-    world.emit("a", vec![send_later("1", 100, None)]);
-    find_the_time(world, 0);
-    world.post("a");
-    lose_the_time(world, 0);
-    world.pass(200);
-    refuses_posts(world);
-    run_next(world, vec![]);
-    finish_marker(world);
-    assert_eq!(sent(world), ["1"]);
-    world.post("a");
 }
 
 #[test]

@@ -401,11 +401,6 @@ impl Host for RunHost<'_> {
         self.attempt.write_count += 1;
     }
 
-    fn await_time(&mut self) -> Result<(), Blocked> {
-        self.attempt.awaits_time = true;
-        Err(Blocked)
-    }
-
     fn seeding(&self) -> Seeding {
         self.seeding.expect("a handler has its seed before it runs")
     }

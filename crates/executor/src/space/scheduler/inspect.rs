@@ -10,9 +10,6 @@ const ENTRIES: usize = 100;
 
 impl Scheduler {
     fn describe_wait(&self, view: &SpaceView, job: &Job) -> Option<String> {
-        if job.attempt.awaits_time {
-            return Some("the clocks to agree".into());
-        }
         match &job.wait {
             Wait::Nothing | Wait::Wave | Wait::Rest(_) => None,
             Wait::Loads { wants, left } => {

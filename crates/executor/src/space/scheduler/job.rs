@@ -84,8 +84,6 @@ pub struct Attempt {
     /// What a program's query has given.
     pub outcome: Option<DerivedValue>,
     pub has_read_user: bool,
-    /// It has asked for a time that is disputed.
-    pub awaits_time: bool,
 }
 
 impl Attempt {

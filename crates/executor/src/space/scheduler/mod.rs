@@ -4,7 +4,6 @@
 //! work off. `job`, `run` and `wait` take a run through its pauses, `host` answers its reads, `holdings` and `readers` bound
 //! what those keep in memory, and `inspect` tells an operator what it waits for.
 
-pub mod disputed;
 mod holdings;
 pub mod host;
 mod inspect;

@@ -76,9 +76,6 @@ impl Space {
             let lacks = host.lacks;
             return self.after_run(cx, engine, id, step, lacks);
         }
-        if self.scheduler.awaits_time(id, cx.time, &cx.disputes) {
-            return Progress::Little;
-        }
         let (program, target) = match &self.scheduler[id].task {
             Task::Handle(event) => (event.program.clone(), Callee::Handler(event.clone())),
             &(Task::Derive(cell) | Task::Private { cell, .. }) if self.view.cache[cell].is_index() => {
@@ -250,9 +247,6 @@ impl Space {
     ) -> Progress {
         match step {
             Step::Finished(_) => return self.after_run(cx, engine, id, step, lacks),
-            Step::Blocked(_) if self.scheduler[id].attempt.awaits_time => {
-                self.scheduler.rest_for_time(id, cx.now)
-            }
             Step::Blocked(_) => self.on_blocked(cx, id, lacks),
             Step::Preempted(_) => {
                 self.scheduler[id].slices += 1;
@@ -373,9 +367,6 @@ impl Space {
                 return Progress::Preempted;
             }
             // It starts anew, with its event's right time.
-            Step::Blocked(_) if self.scheduler[id].attempt.awaits_time => {
-                self.scheduler.rest_for_time(id, cx.now)
-            }
             Step::Blocked(paused) => {
                 let attempt = &self.scheduler[self.scheduler[id].owner(id)].attempt;
                 let reads = attempt.reads.len() as u64 + attempt.overlay.as_ref().map_or(0, |it| it.runs);

@@ -373,7 +373,7 @@ fn a_cancellation_that_seems_late_may_count_only_if_it_was_truly_in_time() {
         story.receipt("second run").accepted_at = 2_900;
         for (seq, shown, truly) in [(4, 0, set_at), (8, 2_900, cancelled_at)] {
             let stamp = super::clocks::Stamp { shown, truly };
-            story.add("stamp", "", Entry::Stamp { space: "one".into(), seq, stamp, is_disputed: false });
+            story.add("stamp", "", Entry::Stamp { space: "one".into(), seq, stamp });
         }
         story.add(
             "clock",
@@ -396,14 +396,14 @@ fn a_cancellation_that_seems_late_may_count_only_if_it_was_truly_in_time() {
 
 impl Story {
     /// The second run's event came at `truly`, and its store took it to be `stamped`. So many stores' clocks were wrong.
-    fn time_second_run(&mut self, (truly, stamped): (u64, u64), is_disputed: bool, wrong: usize) {
+    fn time_second_run(&mut self, (truly, stamped): (u64, u64), wrong: usize) {
         let committed = self.0.iter().find_map(|(name, record)| match record.entry {
             Entry::RunReceipt { committed, .. } if *name == "second run" => Some(committed),
             _ => None,
         });
         for (seq, shown, truly) in [(4, 0, 0), (8, stamped, truly), (committed.unwrap(), 8_000, 8_000)] {
             let stamp = super::clocks::Stamp { shown, truly };
-            self.add("stamp", "", Entry::Stamp { space: "one".into(), seq, stamp, is_disputed });
+            self.add("stamp", "", Entry::Stamp { space: "one".into(), seq, stamp });
         }
         for store in (0..wrong).map(Some) {
             let clock = super::clocks::WallClock { store, error_ms: -2_000, from: 0, until: 9_000 };
@@ -414,10 +414,10 @@ impl Story {
 
 #[test]
 fn a_handler_must_be_shown_the_true_time_of_its_event_to_a_second_unless_two_clocks_were_wrong() {
-    let is_flagged = |stamped, shown, is_disputed, wrong| {
+    let is_flagged = |stamped, shown, wrong| {
         let mut story = Story::sound();
         story.receipt("second run").accepted_at = shown;
-        story.time_second_run((3_000, stamped), is_disputed, wrong);
+        story.time_second_run((3_000, stamped), wrong);
         story.violations().contains(&Violation::WrongTime)
     };
     for (shown, wrong, is_wrong) in [
@@ -428,11 +428,9 @@ fn a_handler_must_be_shown_the_true_time_of_its_event_to_a_second_unless_two_clo
         (4_001, 1, true),
         (1, 2, false),
     ] {
-        assert_eq!(is_flagged(shown, shown, false, wrong), is_wrong, "{shown}");
+        assert_eq!(is_flagged(shown, shown, wrong), is_wrong, "{shown}");
     }
-    assert!(is_flagged(1_000, 3_000, false, 2), "only a disputed stamp is corrected");
-    let corrected = [1_000, 3_000, 8_000, 9_001].map(|shown| is_flagged(1_000, shown, true, 1));
-    assert_eq!(corrected, [true, false, false, true]);
+    assert!(is_flagged(1_000, 3_000, 2), "a stamp is final");
 }
 
 /// The send is from 0 and due at 900.
@@ -443,7 +441,7 @@ fn a_cancellation_that_seems_in_time_must_not_count_if_it_was_truly_over_a_secon
         let cancellation = script(20, vec![Step::Cancel("k".into())], End::Return);
         story.set("second post", post(cancellation, 8, Outcome::Pending));
         story.receipt("second run").accepted_at = 100;
-        story.time_second_run((truly, stamped), true, wrong);
+        story.time_second_run((truly, stamped), wrong);
         story.remove("delayed effect");
         story.violations().contains(&Violation::EffectLost)
     };
@@ -456,7 +454,7 @@ fn a_cancellation_that_seems_in_time_must_not_count_if_it_was_truly_over_a_secon
 
 /// The send is from 0 and due at 900.
 #[test]
-fn a_cancellation_may_be_left_to_an_operator_only_if_clocks_were_far_enough_apart() {
+fn no_cancellation_may_be_left_to_an_operator() {
     let violations = |steps: &[Step], cancelled_at, error_ms| {
         let mut story = Story::sound();
         story.set("second post", post(script(20, steps.to_vec(), End::Return), 8, Outcome::Pending));
@@ -483,15 +481,16 @@ fn a_cancellation_may_be_left_to_an_operator_only_if_clocks_were_far_enough_apar
         story.violations()
     };
     let cancel = [Step::Cancel("k".into())];
-    assert_eq!([violations(&cancel, 100, 2_000), violations(&cancel, 2_000, -2_000)], [[], []]);
     for (steps, at, error_ms) in [
-        (&cancel[..], 900, 0),
+        (&cancel[..], 100, 2_000),
+        (&cancel, 2_000, -2_000),
+        (&cancel, 900, 0),
         (&cancel, 3_000, 0),
         (&[], 100, 2_000),
         (&cancel, 900, 1_000),
         (&cancel, 10_901, 2_000),
     ] {
-        assert_eq!(violations(steps, at, error_ms), [Violation::NeedlessFailure]);
+        assert!(violations(steps, at, error_ms).contains(&Violation::NeedlessFailure));
     }
 }
 

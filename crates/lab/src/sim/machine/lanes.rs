@@ -173,7 +173,7 @@ impl SimLanes {
     /// Gives each thread a round, unless it has lost its core. Returns how long the next may wait.
     pub fn work(&mut self, mut store: Option<&mut SimStore>) -> Duration {
         let (now, world) = (self.port.now(), &self.port.world);
-        if self.port.time.lock().is_settling(now.moment.ms + now.lag) {
+        if self.port.time.lock().is_settling(now.moment.ms) {
             return Duration::ZERO;
         }
         let at = Duration::from_millis(now.mono);

@@ -128,10 +128,6 @@ impl Host for Interrupting<'_> {
         self.host.write(id, value);
     }
 
-    fn await_time(&mut self) -> Result<(), Blocked> {
-        self.host.await_time()
-    }
-
     fn seeding(&self) -> tidewell_model::run::Seeding {
         self.host.seeding()
     }

@@ -17,8 +17,7 @@ thread_local! {
 pub fn take() -> Vec<Entry> {
     mark::witness_seqs(|space, seq, now| {
         let stamp = Stamp { shown: now.wall, truly: EPOCH_MS + elapsed() };
-        let entry =
-            Entry::Stamp { space: space.as_str().into(), seq, stamp, is_disputed: now.doubt.is_disputed() };
+        let entry = Entry::Stamp { space: space.as_str().into(), seq, stamp };
         STAMPS.with_borrow_mut(|all| all.push(entry));
     });
     STAMPS.take()

@@ -17,7 +17,7 @@ use super::neighbours::{Neighbours, SILENT_AFTER, Store};
 use super::note::Note;
 use super::rivals::Rivals;
 use super::stragglers::Stragglers;
-use super::verdict::{Reading, Verdict, agree, trails};
+use super::verdict::{Reading, Verdict, agree, backs};
 
 /// How often a driver calls [`Comparison::advance`].
 pub const TICK: Millis = 250;
@@ -95,14 +95,14 @@ impl Comparison {
     }
 
     pub fn referees(&self) -> Referees {
-        self.referees.clone()
+        Referees { are_too_few: self.verdict.hears_few, ..self.referees.clone() }
     }
 
     pub fn has_jumped(&self, reading: Reading) -> bool {
-        !agree(self.verdict.own, reading.own)
+        self.verdict.has_jumped(reading.own)
     }
 
-    /// Whether lanes should wait a moment, so that programs see the right time after a jump.
+    /// Whether lanes should wait a moment after a jump, which spares events a refusal.
     pub fn is_settling(&self, now: Millis) -> bool {
         self.verdict().is_some_and(|it| it.proven != Proven::Both)
             && self.jumped_at.is_some_and(|at| now <= at + PATIENCE)
@@ -123,24 +123,16 @@ impl Comparison {
     }
 
     fn floor(&self, now: Millis) -> Option<Floor> {
-        let verdict @ Verdict { proven, passed, bounds, is_unanimous, .. } = self.verdict()?;
-        let origin = if proven == Proven::Neither { passed? } else { bounds.earliest };
-        let has_gap = proven == Proven::Neither || !(is_unanimous || verdict.is_sure());
-        Some(Floor { time: now.saturating_add_signed(origin), has_gap })
+        let verdict = self.verdict().filter(|it| it.proven != Proven::Neither)?;
+        let has_gap = !(verdict.is_unanimous || verdict.is_sure());
+        Some(Floor { time: now.saturating_add_signed(verdict.bounds.earliest), has_gap })
     }
 
     /// A time that has come stays so, whoever has proved it.
     fn adopt(&mut self, Floor { time, has_gap }: Floor, now: Millis) {
         let (verdict, origin) = (&mut self.verdict, time as i64 - now as i64);
-        match verdict.proven {
-            Proven::Neither if has_gap || !agree(origin, verdict.own) => {
-                verdict.passed = verdict.passed.max(Some(origin))
-            }
-            Proven::Neither => {
-                (verdict.proven, verdict.bounds) =
-                    (Proven::Earliest, verdict.bounds.join(Bounds::at(origin)));
-            }
-            Proven::Earliest | Proven::Both => {}
+        if verdict.proven == Proven::Neither && !has_gap && agree(origin, verdict.own) {
+            (verdict.proven, verdict.bounds) = (Proven::Earliest, verdict.bounds.join(Bounds::at(origin)));
         }
     }
 
@@ -215,24 +207,16 @@ impl Comparison {
                 self.hear(reading, from, &answer)
             }
             TimeMessage::Answer(_) => {}
-            TimeMessage::Jump => {
-                self.verdict.disputed_at = Some(mono);
-                self.start_over(mono, own);
-            }
+            TimeMessage::Jump => self.start_over(mono, own),
         }
     }
 
     fn hear(&mut self, Reading { mono, own, .. }: Reading, from: NodeId, answer: &TimeAnswer) {
         let Some(store) = self.neighbours.stores.get_mut(&from) else { return };
-        if store.shows_a_standstill(answer.given, mono) {
-            self.verdict.stood_still_by = Some(self.verdict.lag.moment_at(mono));
-        }
         let Some(sightings) = store.take_answer((answer.asked.ms, answer.given), mono, &answer.sightings)
         else {
             return;
         };
-        let start = store.pace.filter(|_| !self.verdict.is_sure());
-        store.pace = Some(self.verdict.lag.compare(start, (answer.asked.ms, answer.given), mono));
         if let Some(&Sighting { clock, .. }) = sightings.iter().find(|it| it.store == from)
             && store.clock.replace(clock).is_some_and(|last| !last.may_agree_with(clock))
         {
@@ -285,9 +269,6 @@ impl Comparison {
         if self.other_machines > 0 {
             self.judge(reading);
             self.note_outvoted_clocks(reading);
-            if !self.verdict.is_unanimous {
-                self.verdict.disputed_at = Some(now);
-            }
             if now >= self.asks_at || self.may_be_running_ahead() && now >= self.asked_at + TICK {
                 self.ask(Moment { line: reading.line, ms: now });
             }
@@ -318,6 +299,10 @@ impl Comparison {
         let chosen = self.choose(asked.ms);
         let answers = |node: &NodeId| !self.neighbours.stores[node].is_silent(asked.ms);
         self.referees.at_hand = chosen.iter().copied().filter(answers).collect();
+        let heard = self.sightings.all().count();
+        let may_be_gone = self.waits_until.is_none() && heard < self.other_machines;
+        let silent = may_be_gone.then(|| self.silent_holders()).flatten();
+        self.referees.needed = (silent.map_or(self.other_machines, |it| heard + it) / 2).min(MOST_REFEREES);
         for node in chosen {
             self.neighbours.stores.entry(node).and_modify(|store| store.note_question(asked.ms));
             self.outgoing.push((node, TimeMessage::Question { asked, is_return: false }));
@@ -353,12 +338,11 @@ impl Comparison {
             return;
         }
         let (verdict, guess) = (&mut self.verdict, self.agreed.unwrap_or(own));
+        let is_still_backed = verdict.is_backed && clocks.iter().all(|it| backs(it.clock, verdict.likeliest));
         let hears_another = self.sightings.all().next().is_some();
-        verdict.others = self.sightings.all().map(|it| it.clock.latest).max();
         verdict.is_unwitnessed &= proof.is_none() && !hears_another;
         if let Some(Proof { bounds, .. }) = proof {
-            let is_right =
-                bounds.is_tight() && agree(bounds.nearest_to(own), own) && !trails(own, bounds.earliest);
+            let is_right = bounds.is_tight() && backs(bounds, own);
             let likeliest = bounds.nearest_to(if is_right { own } else { guess });
             self.agreed = if bounds.is_tight() { Some(likeliest) } else { self.agreed };
             if bounds.is_tight() {
@@ -366,14 +350,14 @@ impl Comparison {
                 self.rivals.on_known(likeliest, mono);
             }
             self.proved_at = Some(mono);
-            *verdict = Verdict { likeliest, bounds, proven: Proven::Both, passed: None, ..*verdict };
+            *verdict = Verdict { likeliest, bounds, proven: Proven::Both, ..*verdict };
         } else {
             // A slow answer is no sign of another time.
             let nearest = clocks.iter().map(|it| Bounds::at(it.clock.nearest_to(own)));
             let heard = nearest.fold(Bounds::at(own), Bounds::join);
             let likeliest = if is_late && hears_another { heard.nearest_to(guess) } else { guess };
             self.agreed = self.agreed.map(|_| likeliest);
-            // Meanwhile no event gets a time that half of the clocks rule out.
+            // Meanwhile the guess is no time that half of the clocks rule out.
             let half = by_half().filter(|_| hears_another);
             let likeliest = half.map_or(likeliest, |it| it.bounds.nearest_to(likeliest));
             *verdict = Verdict { likeliest, ..verdict.outdated(heard) };
@@ -385,13 +369,18 @@ impl Comparison {
         // Silence does not clear a clock that has been contradicted.
         verdict.is_unanimous =
             (verdict.is_unanimous || proof.is_some()) && agree(verdict.likeliest, own) && is_unopposed(own);
-        // A floor that it has not proved itself is enough to judge cancels by only while all clocks show that time.
-        if self.proved_at.is_none() && verdict.proven == Proven::Earliest && !verdict.is_unanimous {
-            (verdict.proven, verdict.passed) =
-                (Proven::Neither, verdict.passed.max(Some(verdict.bounds.earliest)));
+        // A floor that it has not proved itself counts only while all clocks show that time.
+        if self.proved_at.is_none() && !verdict.is_unanimous {
+            verdict.proven = Proven::Neither;
         }
-        verdict.unchecked_from =
-            (machines > MACHINES_THAT_A_COMMIT_COVERS).then(|| proof.map_or(0, |proof| proof.after));
+        // Slow answers back any time that they do not contradict, so an overload refuses no event. Witnesses see to the rest.
+        let backers = clocks.iter().filter(|it| backs(it.clock, verdict.likeliest)).count();
+        verdict.is_backed = proof.is_some_and(|it| it.bounds.width() <= Doubt::LEEWAY)
+            || backers > (machines / 2).min(MOST_REFEREES).max(clocks.len() / 2)
+            || is_still_backed && backers == clocks.len();
+        verdict.unchecked_from = proof.map_or(0, |proof| proof.after);
+        verdict.is_large = machines > MACHINES_THAT_A_COMMIT_COVERS;
+        verdict.hears_few = proof.is_none() && (is_late || verdict.hears_few);
     }
 
     fn note_outvoted_clocks(&mut self, Reading { mono, own, .. }: Reading) {
@@ -406,13 +395,17 @@ impl Comparison {
         self.verdict.rivals = self.rivals.span(mono);
     }
 
-    /// Silent machines that hold no copy have no say. If half of the rest were heard, one of those is right.
-    fn proof_without_the_gone(&self, heard: &[Sighting]) -> Option<Proof> {
+    /// How many other machines hold a copy, and are not heard. `None` while the map names no group.
+    fn silent_holders(&self) -> Option<usize> {
         let holders = self.holders.all()?;
         let machines =
             holders.iter().filter_map(|node| self.neighbours.stores.get(node)).map(|it| &it.machine);
-        let silent = BTreeSet::from_iter(machines.filter(|&it| self.sightings.of(it).is_none()));
-        let wrong = (heard.len() + silent.len()).checked_sub(1)? / 2;
+        Some(BTreeSet::from_iter(machines.filter(|&it| self.sightings.of(it).is_none())).len())
+    }
+
+    /// Silent machines that hold no copy have no say. If half of the rest were heard, one of those is right.
+    fn proof_without_the_gone(&self, heard: &[Sighting]) -> Option<Proof> {
+        let wrong = (heard.len() + self.silent_holders()?).checked_sub(1)? / 2;
         let proof = Proof::among(heard, wrong)?;
         Some(self.agreed.map_or(proof, |agreed| proof.unless_refuted(heard, wrong, agreed)))
     }

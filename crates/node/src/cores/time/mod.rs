@@ -4,15 +4,13 @@
 //! Its time goes by the `verdict`, of which a `note` outlasts the process.
 //!
 //! Nothing on a machine shows a suspend that its clocks have missed, so a verdict may be out of date at any moment.
-//! Two things make up for that: a shard's copies check the time of each log entry before they store it, and a timer
-//! gets its date only once clocks have been read after its event.
+//! So other machines witness the time in each log entry before any copy stores it: see `replica/group/agreement.rs`.
 
 mod clocks;
 mod comparison;
 mod holders;
 mod neighbours;
 mod note;
-mod pace;
 mod rivals;
 mod setback;
 mod stragglers;

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tidewell_model::cluster::Sighting;
 use tidewell_model::time::{Bounds, Moment};
-use tidewell_model::{Doubt, Millis, NodeId, Text};
+use tidewell_model::{Millis, NodeId, Text};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Up to this many stores are all asked.
@@ -32,7 +32,6 @@ pub(super) struct Store {
     /// What two answers took. The second was asked for after the first had come, so one stall cannot delay both.
     round_trips: [Millis; 2],
     timed_at: Millis,
-    pub pace: Option<super::pace::Start>,
 }
 
 impl Store {
@@ -47,7 +46,6 @@ impl Store {
             exchanges,
             round_trips: [0; 2],
             timed_at: 0,
-            pace: None,
         }
     }
 
@@ -63,12 +61,6 @@ impl Store {
     pub fn note_question(&mut self, now: Millis) {
         self.asked_at = Some(now);
         self.unanswered_since.get_or_insert(now);
-    }
-
-    /// Whether its monotonic clock has counted more since its last answer than this node's can have.
-    pub fn shows_a_standstill(&self, given: Moment, now: Millis) -> bool {
-        let gain = |&(asked_at, last): &(Millis, Moment)| (asked_at + given.since(last)?).checked_sub(now);
-        self.exchanges.front().and_then(gain) > Some(Doubt::LEEWAY)
     }
 
     /// Returns the answer's sightings by this node's monotonic clock, or `None` if a later answer has overtaken it.

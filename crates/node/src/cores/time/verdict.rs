@@ -4,16 +4,14 @@ use tidewell_model::time::{Bounds, Moment, Origin};
 use tidewell_model::{Doubt, Millis, Now, Proven, UnixMs};
 use tidewell_replica::Clocks;
 
-use super::pace::Lag;
 use super::setback::Setback;
 
 pub fn agree(one: Origin, other: Origin) -> bool {
     one.abs_diff(other) <= Doubt::TOLERANCE
 }
 
-/// Whether a clock is too far behind that time to be followed.
-pub(super) fn trails(own: Origin, time: Origin) -> bool {
-    own + (Doubt::LEEWAY as Origin) < time
+pub(super) fn backs(clock: Bounds, time: Origin) -> bool {
+    clock.nearest_to(time).abs_diff(time) <= Doubt::LEEWAY
 }
 
 /// The machine's own clocks, however wrong.
@@ -34,28 +32,23 @@ pub struct Verdict {
     pub(super) bounds: Bounds,
     pub(super) proven: Proven,
     pub(super) is_unanimous: bool,
-    /// See [`Now::unchecked_from`].
-    pub(super) unchecked_from: Option<Millis>,
-    /// See [`Now::passed`].
-    pub(super) passed: Option<Origin>,
-    /// See [`Now::disputed_at`].
-    pub(super) disputed_at: Option<Millis>,
+    /// Most clocks back the likeliest time, or none has contradicted it since they did.
+    pub(super) is_backed: bool,
+    /// Half of the machines' clocks have been read after every earlier moment.
+    pub(super) unchecked_from: Millis,
+    /// Two clocks may be wrong at once.
+    pub(super) is_large: bool,
+    /// Too few clocks are heard for a proof, and that has lasted.
+    pub(super) hears_few: bool,
     /// See [`Now::fell_behind_at`].
     pub(super) fell_behind_at: UnixMs,
     /// See [`Now::is_unwitnessed`].
     pub(super) is_unwitnessed: bool,
-    pub(super) lag: Lag,
-    /// How often the machine's clock has jumped away from a time that was known.
-    pub(super) breaks: u32,
     /// When it is outdated, if nothing has replaced it.
     pub(super) lapses_at: Millis,
     pub(super) setback: Setback,
     /// See [`Now::rivals`].
     pub(super) rivals: Option<Bounds>,
-    /// The latest of the other machines' clocks that have been heard.
-    pub(super) others: Option<Origin>,
-    /// See [`Now::stood_still_by`].
-    pub(super) stood_still_by: Option<Millis>,
 }
 
 impl Verdict {
@@ -66,18 +59,15 @@ impl Verdict {
             bounds: Bounds::at(own),
             proven: Proven::Neither,
             is_unanimous: true,
-            unchecked_from: Some(0),
-            passed: None,
-            disputed_at: None,
+            is_backed: true,
+            unchecked_from: 0,
+            is_large: false,
+            hears_few: false,
             fell_behind_at: 0,
             is_unwitnessed: true,
-            lag: Lag::default(),
-            breaks: 0,
             lapses_at: 0,
             setback: Setback::default(),
             rivals: None,
-            others: None,
-            stood_still_by: None,
         }
     }
 
@@ -91,12 +81,15 @@ impl Verdict {
         Self { bounds: self.bounds.join(heard), proven, ..self }
     }
 
+    pub(super) fn has_jumped(self, own: Origin) -> bool {
+        !backs(Bounds::at(own), self.own)
+    }
+
     /// What is left of it at that reading.
     pub(super) fn at(self, Reading { mono, own, .. }: Reading) -> Self {
-        if !agree(self.own, own) {
+        if self.has_jumped(own) {
             // Either the wall clock has gone wrong, or the monotonic one stood still, as in a suspend.
-            let breaks = self.breaks + u32::from(self.is_sure());
-            Self { own, breaks, is_unanimous: false, ..self.outdated(Bounds::at(own)) }
+            Self { own, is_unanimous: false, is_backed: false, ..self.outdated(Bounds::at(own)) }
         } else if mono > self.lapses_at {
             Self { own, ..self.outdated(self.bounds) }
         } else {
@@ -109,53 +102,40 @@ impl Reading {
     /// There is no verdict where there is no other machine.
     pub fn judged_by(self, verdict: Option<Verdict>) -> Now {
         let Self { line, mono, own } = self;
-        let time = |origin| mono.saturating_add_signed(origin);
-        let Some(verdict @ Verdict { bounds, proven, is_unanimous, .. }) = verdict.map(|it| it.at(self))
+        let (time, moment) = (|origin| mono.saturating_add_signed(origin), Moment { line, ms: mono });
+        let Some(verdict @ Verdict { likeliest, bounds, proven, is_unanimous, .. }) =
+            verdict.map(|it| it.at(self))
         else {
-            return Now { mono, wall: time(own), moment: Moment { line, ms: mono }, ..Now::default() };
+            return Now { mono, wall: time(own), moment, ..Now::default() };
         };
-        // Since the verdict, it may have moved by steps that are too small for a jump.
-        let is_right = is_unanimous && agree(bounds.nearest_to(own), own)
-            || agree(bounds.earliest, own) && agree(bounds.latest, own);
-        // A step forward may be a short suspend, so some of it is followed even beyond the leeway.
-        let likeliest = verdict.likeliest;
-        let is_followed = is_right && !trails(own, likeliest);
-        let origin = if is_followed { own.min(likeliest + Doubt::LEEWAY as Origin) } else { likeliest };
+        let origin = if own.abs_diff(likeliest) <= Doubt::JITTER { own } else { likeliest };
         let excess = |apart: i64| (apart.max(0) as Millis).saturating_sub(Doubt::SLACK);
-        // A clock that has left the others gets no slack on that side.
-        let reach = |apart: i64, astray: i64| {
-            let slack = if astray > Doubt::JITTER as i64 { apart.clamp(0, Doubt::SLACK as i64) } else { 0 };
-            excess(apart).max(slack as Millis)
-        };
-        let earlier = reach(origin - bounds.earliest, origin - likeliest);
-        let later = reach(bounds.latest - origin, likeliest - origin);
+        let (earlier, later) = (excess(origin - bounds.earliest), excess(bounds.latest - origin));
         let doubt = Doubt { earlier, later, proven, is_unanimous: false };
-        let others = verdict.others.filter(|_| proven == Proven::Both && !is_unanimous);
-        let ms = verdict.lag.moment_at(mono);
-        let disputed_at = if is_unanimous { verdict.disputed_at } else { Some(mono) };
         Now {
             mono,
             wall: time(origin),
+            is_unknown: !verdict.is_backed || proven == Proven::Neither,
             doubt: Doubt { is_unanimous: is_unanimous && doubt != Doubt::NONE, ..doubt },
-            moment: Moment { line: line.wrapping_add(verdict.breaks), ms },
-            lag: mono - ms,
-            unchecked_from: verdict.unchecked_from.map(|from| from.saturating_sub(verdict.lag.ms)),
-            disputed_at: disputed_at.map_or(0, |at| at.saturating_add_signed(bounds.latest)),
+            moment,
+            unchecked_from: verdict.is_large.then_some(verdict.unchecked_from),
+            lacks_referees: verdict.is_large && verdict.hears_few,
             fell_behind_at: verdict.fell_behind_at,
             is_unwitnessed: verdict.is_unwitnessed,
             rivals: verdict
                 .rivals
                 .map_or((0, 0), |it| (excess(origin - it.earliest), excess(it.latest - origin))),
-            own_lead: others.map_or(0, |others| (bounds.latest - others).max(0) as Millis),
-            stood_still_by: verdict.stood_still_by,
             set_back: verdict.setback.at(origin, mono),
-            passed: verdict.passed.map_or(0, |passed| time(passed.min(bounds.earliest).min(origin))),
         }
     }
 
-    /// What the node's copies check their leaders' entries by: the machine's clock, unless that is known to be ahead.
+    /// What the node's copies witness entries by: its time, or else its machine's clock.
     pub fn for_copies(self, verdict: Option<Verdict>) -> Clocks {
-        let proof = verdict.map(|it| it.at(self)).filter(|it| it.proven == Proven::Both);
-        Clocks { steady: self.mono, origin: proof.map_or(self.own, |it| it.bounds.latest.min(self.own)) }
+        let stamp = self.judged_by(verdict).stamp();
+        Clocks {
+            steady: self.mono,
+            origin: stamp.map_or(self.own, |time| time as i64 - self.mono as i64),
+            unchecked_from: stamp.and(verdict).map_or(0, |it| it.unchecked_from),
+        }
     }
 }

@@ -23,11 +23,8 @@ impl<T> Group<T> {
             self.raft.become_follower(self.raft.term, raft::INVALID_ID);
             return self.collect(context);
         }
-        // A store that was waited for may have fallen behind, or have missed the question.
-        self.store_agreed(context, 0);
-        self.ask_all_referees(context);
-        if self.is_time_refuted(context) {
-            tracing::warn!(group = self.id, why = "another store's clock is ahead", "stepping down");
+        if let Some(why) = self.seek_witnesses(context) {
+            tracing::warn!(group = self.id, why, "stepping down");
             mark!("a leader steps down because its time is refuted");
             self.raft.become_follower(self.raft.term, raft::INVALID_ID);
             return self.collect(context);

@@ -55,8 +55,7 @@ impl Edit<'_> {
             *owed.entry(program.clone()).or_default() += debt.events;
             triggers.push((program, Vec::from_iter(debt.prefixes)));
         }
-        self.check_events_can_be_timed()?;
-        self.call_referees();
+        self.witness_stamp()?;
         let turn = DeferredTurn::Changes(Stamp::at(self.setting.now), self.header.seq);
         let commit = self.join_deferred(&turn, &owed);
         self.put(&DEFERRED_TRIGGERS, &commit, &triggers);

@@ -1,20 +1,58 @@
-//! Timers whose event's time has yet to be checked. No date would be both safe and timely for them, so they are held:
-//! they go by their space's stopwatch, which may lose time but gains none. They get a date once the time is known from
-//! clocks that were read after they were set, and have not lately gone back.
+//! Timers that no date would keep from being early: among five machines or more until half of all clocks have been read
+//! after their events, and for an hour after most clocks have gone back. They are held: they go by their space's
+//! stopwatch, which may lose time but gains none, and then get a date.
 
+use tidewell_model::event::Event;
+use tidewell_model::time::Moment;
 use tidewell_model::{Doubt, Millis, Now, UnixMs, mark};
 
-use crate::format::rows::{Deadline, HELD, NamedTimer, OPEN, Stamp, TIMER_KEYS, TIMERS, TimerKey};
-use crate::format::{Batch, Stopwatch};
+use crate::format::rows::{HELD, NamedTimer, OPEN, TIMER_KEYS, TIMERS, TimerKey};
+use crate::format::{Batch, Stopwatch, TimeCheck};
 use crate::problem::Result;
 use crate::rules::Edit;
 
 /// Keeps timers in the order of their events' times and delays, and under the same ids, unless a clock has moved.
-pub(super) fn unless_moved(expected: UnixMs, measured: UnixMs) -> UnixMs {
+fn unless_moved(expected: UnixMs, measured: UnixMs) -> UnixMs {
     if expected.abs_diff(measured) <= Doubt::JITTER { expected } else { measured }
 }
 
+/// The least time that has passed since its acceptance, if the same monotonic clock is still at hand.
+fn age(event: &Event, now: Now) -> Millis {
+    event.moment.and_then(|moment| now.moment.since(moment)).unwrap_or(0)
+}
+
 impl Edit<'_> {
+    fn last_time_check(&self) -> Option<TimeCheck> {
+        let now = self.setting.now;
+        let moment = Moment { ms: now.checked_until()?, ..now.moment };
+        Some(TimeCheck { moment, latest: (now.latest() + moment.ms).saturating_sub(now.moment.ms) })
+    }
+
+    /// Without it, a next leader could count the delays of the pending events only from their runs.
+    pub(in crate::rules) fn record_time_check(&mut self) {
+        let [newer, older] = self.header.checks;
+        if self.header.pending_events == 0 {
+            self.header.checks = [None; 2];
+        } else if let Some(check) = self.setting.now.unchecked_from.and(self.last_time_check()) {
+            self.header.checks =
+                [Some(check), newer.filter(|it| it.moment.line != check.moment.line).or(older)];
+        }
+    }
+
+    /// From when the delays of its timers count. `None` until enough clocks have been read after it.
+    pub(super) fn latest_time_of(&self, event: &Event) -> Option<UnixMs> {
+        let (&Event { accepted_at, doubt, moment, .. }, now) = (event, self.setting.now);
+        if moment.is_none() && !doubt.is_wide() {
+            return Some(doubt.latest(accepted_at));
+        }
+        let by = |check: Option<TimeCheck>, moment: Option<Moment>| {
+            Some(unless_moved(accepted_at, check?.latest.saturating_sub(check?.moment.since(moment?)?)))
+        };
+        let own_moment = Moment { ms: now.moment.ms - age(event, now), ..now.moment };
+        let recorded = self.header.checks.into_iter().find_map(|check| by(check, moment));
+        recorded.or_else(|| by(self.last_time_check(), Some(own_moment)))
+    }
+
     fn all_held_timers(&self) -> Batch {
         Batch { last_timer: self.header.cold.schedule.last_timer, held_by: self.setting.now.moment.ms }
     }
@@ -29,8 +67,8 @@ impl Edit<'_> {
         let is_closed = passed.is_some() && now.checked_until().is_some_and(|until| until < moment.ms);
         let batch = if is_closed { last.batch } else { batch };
         let counted = last.reading + passed.unwrap_or(0);
-        // It waits for a wall clock that is only just behind, since that stamps the events which timers bring.
-        let reading = counted.min(unless_moved(last.reading_at(wall), counted));
+        // It waits for the time of day, which stamps the events that timers bring, and follows no one machine's pace.
+        let reading = counted.min(last.reading_at(wall).max(last.reading));
         Stopwatch {
             read_at: moment,
             wall: unless_moved(last.date_of(reading), wall),
@@ -41,19 +79,16 @@ impl Edit<'_> {
     }
 
     /// Returns what stands for the date in the key of the newest timer.
-    pub(super) fn hold(&mut self, start: Stamp, delay: Millis) -> u64 {
-        let now = self.setting.now;
-        let began = unless_moved(start.at, now.wall.saturating_sub(start.age(now).unwrap_or(0)));
-        self.hold_until(self.read_stopwatch().reading_at(began).saturating_add(delay).min(HELD))
-    }
-
-    pub(super) fn hold_until(&mut self, due: Millis) -> u64 {
-        let stopwatch = self.read_stopwatch();
+    pub(super) fn hold(&mut self, cause: &Event, delay: Millis) -> Result<u64> {
+        self.check_time_is_known()?;
+        let (now, stopwatch) = (self.setting.now, self.read_stopwatch());
+        let began = unless_moved(cause.accepted_at, now.wall.saturating_sub(age(cause, now)));
+        let due = stopwatch.reading_at(began).saturating_add(delay).min(HELD);
         self.header.cold.schedule.stopwatch = Some(Stopwatch { next: stopwatch.next.min(due), ..stopwatch });
-        HELD + due
+        Ok(HELD + due)
     }
 
-    /// Fires those that are due, and dates or settles those that are checked, as far as `budget` goes.
+    /// Fires those that are due, and dates those that are checked, as far as `budget` goes.
     pub fn tend_held_timers(&mut self, budget: &mut usize) -> Result<()> {
         if self.header.cold.schedule.stopwatch.is_none() {
             return Ok(());
@@ -63,27 +98,17 @@ impl Edit<'_> {
         let span = HELD + stopwatch.next..=if is_checked && now.set_back == 0 { u64::MAX } else { reading };
         let is_wanted = |(at, number): TimerKey| at <= reading || number <= batch.last_timer;
         let (mut due, next) = self.take_timers(span, is_wanted, budget)?;
-        if is_checked && now.set_back > 0 {
-            due.append(&mut self.take_timers(OPEN..=u64::MAX, is_wanted, budget)?.0);
-        }
         let batch = if is_checked && *budget > 0 { self.all_held_timers() } else { batch };
         self.header.cold.schedule.stopwatch =
             next.map(|next| Stopwatch { next: next - HELD, batch, ..stopwatch });
         for (held @ (at, number), timer) in due.split_off(due.partition_point(|&((at, _), _)| at <= reading))
         {
             let name = self.take_name(held, &timer)?;
-            if at >= OPEN {
-                self.settle_cancel(timer, name.and_then(|(_, deadline)| deadline))?;
-                continue;
-            }
             mark!("a held timer gets its date");
             let date = unless_moved(stopwatch.date_of(at - HELD), now.latest() + (at - reading));
-            let timer_key = (self.date(date), number);
+            let timer_key = (self.date(if at >= OPEN { now.floor() } else { date }), number);
             self.put(&TIMERS, &timer_key, &timer);
             if let Some((name, deadline)) = name {
-                let deadline = deadline
-                    .map(|it| self.reviewed(it))
-                    .map(|it| Deadline { start: it.start.settled(date.saturating_sub(it.delay), now), ..it });
                 self.put(&TIMER_KEYS, &name, &NamedTimer { timer_key, deadline });
             }
         }

@@ -1,4 +1,4 @@
-//! A handler's effects: `timers`, `held_timers`, `cancels`, `stamps`, `unknown_time`, `outbox`, `own_sends`, `deliver` and
+//! A handler's effects: `timers`, `held_timers`, `cancels`, `stamps`, `old_doubts`, `outbox`, `own_sends`, `deliver` and
 //! `farewells` for sends, and `http`, `responses` and `secrets` for requests.
 
 mod cancels;
@@ -7,6 +7,7 @@ mod deliver;
 mod farewells;
 mod held_timers;
 pub mod http;
+mod old_doubts;
 pub mod outbox;
 pub mod own_sends;
 mod responses;
@@ -15,4 +16,3 @@ mod set_aside;
 mod stamps;
 mod successors;
 mod timers;
-mod unknown_time;

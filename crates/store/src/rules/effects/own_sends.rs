@@ -3,7 +3,7 @@
 //! Such a row is numbered, and moves the mark, as any other. It is only never stored.
 
 use tidewell_model::outbox::OutboxRow;
-use tidewell_model::{Millis, Proven, mark};
+use tidewell_model::{Millis, mark};
 
 use crate::problem::{Result, absent_if_malformed};
 use crate::rules::Edit;
@@ -33,7 +33,7 @@ impl Edit<'_> {
         let (space, after) = (self.space(), rows[0].follows());
         // Whatever could refuse the delivery must not refuse its sender.
         if self.own_sends == 0
-            || self.setting.now.doubt.proven == Proven::Neither
+            || self.check_events_can_be_timed().is_err()
             || self.header.is_off_limits()
             || absent_if_malformed(self.mark_of(space).map(|mark| Some(mark.head())))? != Some(after)
         {

@@ -36,24 +36,18 @@ type TakenName = ((Name, (u8, Text)), Option<Deadline>);
 impl Edit<'_> {
     /// It falls due once `delay` has surely passed since `cause` was accepted.
     pub(in crate::rules) fn set_timer(&mut self, cause: &Event, delay: Millis, timer: &Timer) -> Result<()> {
-        let (now, mut start) = (self.setting.now, self.stamp_of(cause));
+        if timer.key.is_some() {
+            self.call_referees_for(cause)?;
+        }
         self.header.cold.schedule.last_timer += 1;
         self.header.cold.schedule.timers += 1;
-        if timer.key.is_some() {
-            self.call_referees_for(cause);
-        }
-        let due = match self.latest_time_of(start) {
-            _ if now.set_back > 0 => {
-                let due = self.hold(start, delay);
-                start = start.or_before_setback(now);
-                due
-            }
-            Some(began) => {
-                start = start.settled(began, now);
-                self.date(began.saturating_add(delay))
-            }
-            None => self.hold(start, delay),
+        let set_back = self.setting.now.set_back;
+        let due = match self.latest_time_of(cause).filter(|_| set_back == 0) {
+            Some(began) => self.date(began.saturating_add(delay)),
+            None => self.hold(cause, delay)?,
         };
+        // Clocks that have gone back may return before the cancel comes.
+        let start = self.stamp_of(cause).later_by(set_back);
         let timer_key @ (_, number) = (due, self.header.cold.schedule.last_timer);
         let deadline = Deadline { event: cause.seq, start, delay, cancel: None };
         let is_needed = timer.key.is_some() || self.tells_tenants_to(&timer.target);
@@ -257,10 +251,6 @@ impl Edit<'_> {
                 continue;
             };
             match self.take_name(timer_key, &timer)? {
-                Some((_, Some(deadline @ Deadline { cancel: Some(_), .. }))) => {
-                    self.set_aside(&timer, deadline);
-                    continue;
-                }
                 Some((_, deadline)) => self.fire_timer(timer, deadline)?,
                 None => mark!("a timer that is due is cancelled by an earlier event"),
             }
@@ -286,6 +276,13 @@ impl Edit<'_> {
     pub(super) fn fire_timer(&mut self, timer: Timer, deadline: Option<Deadline>) -> Result<()> {
         if self.is_orphaned(&timer)? {
             return Ok(());
+        }
+        if let Some(Deadline { start, delay, cancel: Some(cancel), .. }) = deadline {
+            match cancel.is_within(delay, start) {
+                Some(true) => return Ok(()),
+                Some(false) => {}
+                None => return self.list_undecided(timer),
+            }
         }
         let row = absent_if_malformed(self.program(&timer.sender))?;
         if let Some(can) = row.and_then(|row| row.program.bounds.can.clone())

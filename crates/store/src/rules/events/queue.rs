@@ -87,7 +87,7 @@ impl Edit<'_> {
             source,
             key: None,
             accepted_at: self.setting.now.wall,
-            doubt: self.setting.now.doubt,
+            doubt: Doubt::NONE,
             moment: self.setting.now.unchecked_moment(),
             attempt: 1,
             hops: Hops::NONE,
@@ -103,8 +103,7 @@ impl Edit<'_> {
             return self.fail_unqueued(event, error);
         }
         if event.source != Source::Timers {
-            self.check_events_can_be_timed()?;
-            self.call_referees();
+            self.witness_stamp()?;
         }
         if self.header.pending_events == 0 {
             self.header.first_event = event.seq;

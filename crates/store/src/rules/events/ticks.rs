@@ -118,31 +118,24 @@ impl Edit<'_> {
             overdue = schedule.next_after(old.due.saturating_sub(1)).ok().filter(|&due| due <= now);
             last_event = old.last_event;
         }
+        self.check_time_is_known()?;
         let due = overdue.map_or_else(|| schedule.next_after(now), Ok);
         let due = due.map_err(|why| Problem::refused(ErrorCode::BadRequest, why))?;
         self.header.cold.schedule.last_schedule += 1;
         let tick = Tick { program: program.clone(), schedule: schedule.clone(), due, last_event };
-        let look_at = if now > self.arming_time() { due } else { self.first_look(due) };
-        self.put_tick(look_at, self.header.cold.schedule.last_schedule, &tick);
+        self.put_tick(due, self.header.cold.schedule.last_schedule, &tick);
         Ok(())
     }
 
-    /// It is not before the last tick, so none is repeated, nor before the time of any clock that may be right.
+    /// It is not before the last tick, so none is repeated.
     fn arming_time(&self) -> UnixMs {
-        let now = self.setting.now;
-        self.last_tick().max(if now.doubt.is_disputed() { now.latest() } else { now.wall })
+        self.last_tick().max(self.setting.now.wall)
     }
 
     /// 0 if its time cannot have come, even nearly. Wrong clocks have then fired it, and must not hold a new schedule up.
     fn last_tick(&self) -> UnixMs {
         let (now, ticked_at) = (self.setting.now, self.header.cold.schedule.ticked_at);
         if ticked_at.saturating_sub(Doubt::TOLERANCE) <= now.doubt.ceiling(now.wall) { ticked_at } else { 0 }
-    }
-
-    /// A tick that was found in a doubt may be far too late, so it is found again once the time is known.
-    fn first_look(&self, due: UnixMs) -> UnixMs {
-        let now = self.setting.now;
-        if now.doubt.is_wide() { due.min(now.floor() + LONGEST_WAIT) } else { due }
     }
 
     fn next_tick_of(&mut self, name: &(Name, Name)) -> Result<Option<((UnixMs, u64), Tick)>> {
@@ -201,15 +194,11 @@ impl Edit<'_> {
 
     fn look_at_tick(&mut self, now: UnixMs, number: u64, mut tick: Tick) -> Result<()> {
         let look_at = if tick.due > now {
-            mark!("a schedule that was armed in a doubt is looked at again");
-            if !self.setting.now.doubt.is_wide() {
-                let ticked_at = tick.last_event.map_or(0, |_| self.header.cold.schedule.ticked_at);
-                tick.due = tick
-                    .schedule
-                    .next_after(self.arming_time().max(ticked_at))
-                    .map_or(tick.due, |due| due.min(tick.due));
-            }
-            self.first_look(tick.due)
+            // An earlier release has armed it while clocks disagreed, and maybe far too late.
+            let ticked_at = tick.last_event.map_or(0, |_| self.header.cold.schedule.ticked_at);
+            let next = tick.schedule.next_after(self.arming_time().max(ticked_at));
+            tick.due = next.map_or(tick.due, |due| due.min(tick.due));
+            tick.due
         } else if self.tick_must_wait(&tick)? {
             mark!("a tick waits for the one before, or for the time to be known");
             now + ((now - tick.due) / 8).clamp(SHORTEST_WAIT, LONGEST_WAIT)
@@ -241,9 +230,6 @@ impl Edit<'_> {
         {
             return Ok(true);
         }
-        match self.check_events_can_be_timed() {
-            Err(Problem::Refused(_)) => Ok(true),
-            checked => checked.map(|()| false),
-        }
+        Ok(self.check_events_can_be_timed().is_err())
     }
 }

@@ -7,7 +7,6 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidewell_model::{Doubt, Proven};
 
 use self::fleet::{Fleet, HOUR, STEP};
-use super::{Reading, Verdict};
 
 const RIGHT: [i64; 2] = [0, 0];
 
@@ -21,7 +20,7 @@ impl Fleet {
     #[track_caller]
     fn all_are_sure_of(&self, hours: i64) {
         assert!(self.times().iter().all(|&time| time == [hours; 2]), "{:?}", self.times());
-        assert!(self.nows().all(|now| now.doubt == Doubt::NONE));
+        assert!(self.nows().all(|now| now.doubt == Doubt::NONE && !now.is_unknown));
     }
 }
 
@@ -131,15 +130,6 @@ fn timers_fire_after_a_restart_while_most_machines_with_copies_are_down() {
     }
 }
 
-/// Else a timer's event could be stamped a millisecond before its date.
-#[test]
-fn the_time_that_has_surely_come_is_never_after_the_one_that_events_get() {
-    let passed = Some(1_000);
-    let verdict = Verdict { passed, ..Verdict::unproven(1_000) };
-    let now = Reading { line: 0, mono: 0, own: 999 }.judged_by(Some(verdict));
-    assert_eq!((now.floor(), now.wall), (999, 999));
-}
-
 /// Its monotonic clock has stood still, so the time on which clocks last agreed is behind.
 #[test]
 fn a_node_that_wakes_goes_by_half_of_the_clocks_as_soon_as_it_has_heard_them() {
@@ -149,20 +139,6 @@ fn a_node_that_wakes_goes_by_half_of_the_clocks_as_soon_as_it_has_heard_them() {
         fleet.suspend(HOUR, &[]);
         fleet.pass(1_000);
         assert!(fleet.nows().all(|now| now.wall == fleet.time), "{size}: {:?}", fleet.now(0));
-    }
-}
-
-#[test]
-fn after_a_loss_of_power_there_timers_are_late_by_the_outage_whatever_the_clocks_show() {
-    for hours in [0, 25] {
-        let mut fleet = mostly_down();
-        fleet.cut_power(0..2);
-        fleet.pass(60_000);
-        fleet.set_hours_ahead(0..2, hours);
-        fleet.start(0..2);
-        fleet.pass_safely(60_000);
-        let late_by = fleet.time - fleet.now(0).unwrap().floor();
-        assert!((60_000..=70_000).contains(&late_by), "{late_by}");
     }
 }
 
@@ -176,23 +152,11 @@ fn two_wrong_clocks_are_not_believed_because_the_right_ones_have_fallen_silent()
         fleet.pass(15_000);
         fleet.kill(2..5);
         fleet.pass(15_000);
-        assert!(fleet.nows().all(|now| now.doubt.is_wide() && !now.doubt.is_unanimous), "{hours}");
+        assert!(fleet.nows().all(|now| now.is_unknown), "{hours}");
         fleet.start(0..2);
         fleet.pass(15_000);
         assert!(fleet.nows().take(2).all(|now| now.doubt.proven == Proven::Neither), "{hours}");
     }
-}
-
-#[test]
-fn every_node_remembers_when_a_clock_last_differed() {
-    let mut fleet = Fleet::running(5, 0);
-    let ages = |fleet: &Fleet| Vec::from_iter(fleet.nows().map(|now| now.wall - now.disputed_at));
-    assert!(fleet.nows().all(|now| now.disputed_at == 0));
-    for (hours, span) in [(-1, 2_000), (0, 20_000)] {
-        fleet.set_hours_ahead(0..2, hours);
-        fleet.pass(span);
-    }
-    assert!(ages(&fleet).iter().all(|age| (15_000..=20_000).contains(age)), "{:?}", ages(&fleet));
 }
 
 impl Fleet {
@@ -252,7 +216,7 @@ fn two_clocks_that_stay_behind_have_fallen_only_once() {
     }
 }
 
-/// Else a plain stall would leave cancels open.
+/// Else a plain stall would refuse events.
 #[test]
 fn a_stall_contradicts_no_clock() {
     let mut fleet = Fleet::running(3, 0);
@@ -261,7 +225,7 @@ fn a_stall_contradicts_no_clock() {
     fleet.pass_checking(20_000, |fleet, node| {
         let doubt = fleet.now(node).unwrap().doubt;
         doubts.set(doubts.get() + u32::from(doubt.is_wide()));
-        assert!(!doubt.is_wide() || doubt.is_unanimous);
+        assert!(!fleet.now(node).unwrap().is_unknown);
     });
     assert!(doubts.get() > 0);
 }
@@ -277,46 +241,49 @@ fn others_are_asked_in_the_place_of_the_dead() {
 }
 
 #[test]
-fn a_clock_that_is_under_a_second_off_is_followed_for_400_ms_and_makes_no_timer_early() {
-    let followed = [-400, -300, -100, 100, 400].map(|error| (error, error));
-    for (error, shown) in [(-1_001, 0), (-823, 0), (1_000, 400), (1_001, 0)].into_iter().chain(followed) {
-        let mut fleet = Fleet::running(3, 0);
-        fleet.machines[0].error = error;
-        for span in [0, 5_000].into_iter().skip(usize::from(error.abs() > 1_000)) {
-            fleet.pass_safely(span);
-            let now = fleet.now(0).unwrap();
-            assert_eq!(now.wall as i64 - fleet.time as i64, shown, "{error}");
-            assert!(now.floor() <= fleet.time && fleet.time <= now.latest(), "{error}: {now:?}");
-            assert!(!now.doubt.is_wide(), "{error}: {now:?}");
-        }
+fn after_a_loss_of_power_there_no_time_is_known_whatever_the_clocks_show() {
+    for hours in [0, 25] {
+        let mut fleet = mostly_down();
+        fleet.cut_power(0..2);
+        fleet.pass(60_000);
+        fleet.set_hours_ahead(0..2, hours);
+        fleet.start(0..2);
+        fleet.pass_checking(60_000, |fleet, node| assert!(node > 1 || fleet.now(node).unwrap().is_unknown));
     }
 }
 
 #[test]
-fn beside_a_dead_machine_a_clock_that_steps_by_under_a_second_is_followed_no_further() {
-    for (error, shown) in [(-900, 0), (900, 400)] {
+fn an_outvoted_clock_is_followed_for_50_ms() {
+    for error in [-1_001, -823, -300, -50, 50, 300, 1_000] {
+        let mut fleet = Fleet::running(3, 0);
+        fleet.machines[0].error = error;
+        fleet.pass_safely(2_000);
+        let shown = fleet.time.saturating_add_signed(if error.abs() > 50 { 0 } else { error });
+        assert_eq!(fleet.now(0).unwrap().stamp(), Some(shown), "{error}");
+    }
+}
+
+#[test]
+fn beside_a_dead_machine_two_clocks_have_a_time_only_while_they_would_witness_each_other() {
+    for (error, has_time) in [(-900, false), (-450, false), (-400, true), (400, true), (450, false)] {
         let mut fleet = Fleet::running(3, 0);
         fleet.kill(2..3);
         fleet.pass(10_000);
         fleet.machines[0].error = error;
         fleet.pass_safely(10_000);
-        let errors = Vec::from_iter(fleet.nows().map(|now| now.wall as i64 - fleet.time as i64));
-        assert_eq!(errors, [shown, 0]);
-        assert!(fleet.nows().all(|now| !now.doubt.is_wide()));
+        assert!(fleet.nows().all(|now| now.stamp().is_some() == has_time), "{error}");
     }
 }
 
 #[test]
-fn only_a_monotonic_clock_that_has_stood_still_is_found_to_have() {
-    let mut fleet = Fleet::running(3, 0);
-    fleet.machines[0].paused_until = fleet.time + 2_000;
-    fleet.machines[1].delay = 900;
-    fleet.pass(10_000);
-    assert!(fleet.nows().all(|now| now.stood_still_by.is_none()));
-    let before = fleet.now(0).unwrap().moment.ms;
-    (1..3).for_each(|node| fleet.run_fast(node, 3_000));
-    fleet.pass(2_000);
-    assert!(fleet.now(0).unwrap().stood_still_by >= Some(before));
+fn slow_answers_take_no_time_from_a_right_clock_even_beside_a_wrong_one() {
+    for (size, delay) in [(3, 900), (3, 2_000), (5, 2_000)] {
+        let mut fleet = Fleet::running(size, 0);
+        fleet.set_hours_ahead(1..2, 1);
+        fleet.pass(5_000);
+        fleet.machines[2].delay = delay;
+        fleet.pass_checking(30_000, |fleet, _| assert_eq!(fleet.now(0).unwrap().stamp(), Some(fleet.time)));
+    }
 }
 
 #[test]
@@ -381,7 +348,7 @@ fn a_node_that_starts_among_wrong_clocks_believes_none() {
 }
 
 #[test]
-fn beside_a_dead_machine_a_wrong_clock_raises_a_doubt_and_programs_see_the_agreed_time() {
+fn beside_a_dead_machine_a_wrong_clock_leaves_no_time_and_the_agreed_one_as_a_guess() {
     for (hours, restarts) in [(25, true), (25, false), (-1, true), (-1, false)] {
         let mut fleet = Fleet::running(3, 0);
         fleet.kill(2..3);
@@ -391,7 +358,7 @@ fn beside_a_dead_machine_a_wrong_clock_raises_a_doubt_and_programs_see_the_agree
         fleet.pass_safely(2_000);
         fleet.pass_checking(600_000, |fleet, _| {
             assert_eq!(fleet.times(), [[hours.min(0), hours.max(0)]; 2]);
-            assert!(fleet.nows().all(|now| now.wall == fleet.time));
+            assert!(fleet.nows().all(|now| now.wall == fleet.time && now.is_unknown));
         });
     }
 }
@@ -719,24 +686,6 @@ fn a_clock_that_leaves_in_small_steps_is_not_followed_beyond_a_second() {
     for error in [-900, -1_800] {
         fleet.machines[0].error = error;
         fleet.pass_checking(4_000, |fleet, _| assert!(fleet.time - fleet.now(0).unwrap().wall <= 1_000));
-    }
-}
-
-#[test]
-fn in_a_doubt_a_clock_that_runs_fast_shortens_no_delay() {
-    for error in [5_000, -20_000] {
-        let mut fleet = Fleet::running(3, 0);
-        fleet.machines[0].error = error;
-        fleet.kill(2..3);
-        fleet.pass(10_000);
-        let (began, start) = (fleet.time, fleet.now(0).unwrap().moment);
-        let mut counted = 0;
-        for _ in 0..140 {
-            fleet.run_fast(0, 50);
-            fleet.pass(500);
-            let before = std::mem::replace(&mut counted, fleet.now(0).unwrap().moment.since(start).unwrap());
-            assert!(before <= counted && counted.abs_diff(fleet.time - began) <= Doubt::SLACK, "{counted}");
-        }
     }
 }
 

@@ -126,7 +126,8 @@ impl Run {
         for _ in 0..40 {
             self.pass(250);
             for now in self.fleet.nows() {
-                let is_timely = !now.doubt.is_wide() && now.wall.abs_diff(self.fleet.time) <= 1_500;
+                let is_timely =
+                    !now.is_unknown && !now.doubt.is_wide() && now.wall.abs_diff(self.fleet.time) <= 1_500;
                 assert!(is_timely, "seed {}: late at {}: {now:?}", self.seed, self.fleet.time);
             }
         }
@@ -151,7 +152,7 @@ fn no_timer_is_early_and_no_doubt_outlasts_the_faults() {
     }
 }
 
-/// A dispute can leave cancels to an operator, so only clocks that differ may raise one.
+/// A dispute refuses events, so only clocks that differ may raise one.
 #[test]
 fn no_other_fault_looks_like_a_clock_that_differs() {
     for seed in 0..300 {
@@ -164,7 +165,8 @@ fn no_other_fault_looks_like_a_clock_that_differs() {
             let span = *[0, 250, 250, 1_000, 4_000, 12_000].choose(&mut run.random).unwrap();
             run.fleet.pass_checking(span, |fleet, node| {
                 let now = fleet.now(node).unwrap();
-                assert!(now.disputed_at == 0 && !now.doubt.is_disputed(), "seed {seed}, {node}: {now:?}");
+                let is_refused = now.is_unknown && now.doubt.proven != Proven::Neither;
+                assert!(!is_refused && !now.doubt.is_disputed(), "seed {seed}, {node}: {now:?}");
             });
         }
     }

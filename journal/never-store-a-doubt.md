@@ -1,0 +1,102 @@
+# Never store a doubt
+
+## The problem
+
+Up to 0.5.0 a leader accepted events whatever its clocks said, and stored with each how far off its time might be. Three later steps tried to repair that.
+The store read the stamp again by a monotonic clock, the executor matched it with disputes that it had seen, and a cancel stayed [open](open-cancels.md) until a comparison settled it.
+Each fix added a case, and five known issues were left in those steps. In seed 181000261 of `sim --timers`, both stamps were right to the millisecond.
+The first carried a doubt of 2,155 ms, and the repair made a late cancel count. A plain comparison would have been right.
+
+## The rule
+
+1. A node knows the time if a proof is at most 400 ms wide, if most clocks back its time to 400 ms, or if none has contradicted it since. A jump of its own clock by over 400 ms ends that.
+2. Without a time, a leader accepts no event, fires nothing and starts no schedule. Its other entries claim no time, so plain writes go on.
+3. No copy stores an entry that claims a time until a witness agrees to 500 ms, in both directions.
+4. Stamps are final. `Date.now()` is the stamp. A cancel counts if it precedes the timer's marker, and its stamp is not after the timer's stamp plus its delay.
+
+With one wrong clock, the leader or its witness is right. The node's limit is below the witness's, so two clocks that drift apart make a leader refuse before they make it step down.
+No message or row changed its layout, so none of this waits for `finalize`.
+
+A random model, run earlier against a35585d0's design, compared the variants. It has jumps, drift of a tenth, missed suspends, restarts, elections, loss and delay.
+
+| Variant | Runs with a timer over a second early |
+|---|---|
+| The rule | 0 of 9,000 |
+| An agreed time, but no witness | 50 of 300 |
+| A witness, but no comparison | 0 of 300 |
+| Stamps in doubt, unrepaired | 50 of 300 |
+| The leader stores before the witness | 11 of 300 |
+| The leader judges an echo by its arrival, as 0.5.0 did | 6 of 300 |
+| The witness checks one side | 9 of 4,000 |
+| The rule, where two of five clocks miss the same suspends | 114 of 300 |
+
+The third line matters most for a calm cluster. Safety comes from the witness, so the comparison may be generous: a slow answer backs any time that it does not contradict.
+What was built differs from the model in the three sections below, and was checked by the simulator and not by the model.
+
+## A late follower
+
+A late append looks like a leader whose clock is behind.
+
+| Option | Verdict |
+|---|---|
+| The leader judges the echo by its arrival | 0.5.0. One echo that is held back hides a suspend as long. |
+| Only the follower judges, the leader repeats the check in empty appends, and steps down after 2 s | The model's. A starved follower then changes leaders, a link that stays slower than 500 ms commits nothing, and referees have no appends to judge. |
+| **The leader asks again at each beat, and judges by the time at which the question left** | Built. It is as strict as the follower's own check, and serves referees too. |
+
+A store echoes any index, so the question carries its own time there, and 0.5.0's stores answer it. An answer has three outcomes.
+It agrees with the question's time, and the entry is stored. Or no time between question and arrival explains it, and the leader steps down after an election timeout. Or it is merely late, which counts for nothing.
+A starved follower with a right clock gives only the first and the last.
+
+**Slow links** give only the last, for ever. No rule can both commit on them and see every suspend. Take a right leader whose appends need 1.2 s and whose answers need none,
+and one that has missed 1.2 s, whose appends need none and whose answers need 1.2 s. Every reading on both machines is the same. So a late answer is taken at its word, but only at a beat,
+only for an entry that has been asked about for a whole such round trip, and never after an answer that contradicted it. Answers that were held back and come all at once end with a recent one, which decides.
+On such a link a commit takes one round trip more than it did.
+
+## Two wrong clocks of five
+
+We hoped to delete held timers. [The older model](clocks.md#what-the-model-shows) shows why one round trip cannot: a follower syncs before it can hear a third clock.
+
+| For timers among five machines or more | Verdict |
+|---|---|
+| Date them at once by the stamp | Two clocks that miss a suspend fire them early by it. |
+| Referees for each entry that sets a timer | Entries are batches, so every event of a busy shard would wait a second round trip. An event that commits before its run is not covered anyway. |
+| Referees for every event of code that has the word `delayMs` | The same cost for spaces that pay none today, and a guess. |
+| **Hold the timer until half of all clocks have been read** | Kept. It costs events nothing, and stores no doubt: the stamp stands, and only the firing waits. |
+
+The hour after most clocks go back needs the same stopwatch. Dating those timers by the time that was left would make them days late after a fast clock is set right, and a node's memory alone would not outlast a restart.
+The stopwatch now advances by the lesser of the monotonic clock and the node's time. That replaced the comparison of paces between machines.
+
+Cancels go by stamps, so they need referees, as before. Referees used to be waived after 3 s, since an open cancel could be settled later. Now they never are.
+The node's own comparison stands in for those that it does not reach, once it has read half of all clocks after the entry. While over half are silent, such a space refuses events.
+That is the price of deleting open cancels: two machines that are left of five may have missed one suspend together.
+
+The events before a space's first timer with a key have no referees. Their stamps stand, unless two clocks have since been found to have fallen behind. A cancel then goes by the first time that more clocks vouched for.
+One wrong clock never gives that sign. It is wrong only if the two fell behind just after such an event, or were set right unseen.
+
+## What earlier releases stored
+
+`old_doubts.rs` compares two stamps with their doubts. A cancel that they leave open is listed as a failure when its timer falls due. A timer that 0.5.0 set aside gets today's date, and the same comparison.
+A disputed event's timers count from its run. A handler that reads its time fails, and a retry gives it a new stamp. 0.5.0's guess at that time was two of the known issues.
+
+## What it costs
+
+Three machines with one dead and one wrong clock refuse events, which they used to take. So do a minority that has rebooted, and the spaces with referees above.
+
+## What was run
+
+| Run | Result |
+|---|---|
+| `sim --timers`, with a new judge of `Date.now()` and no cancel left to an operator | 3,000 seeds pass, and 181000261 |
+| `sim --one-wrong-clock`, `--wrong-clocks`, and ordinary seeds | 150, 150 and over 200 pass |
+| Three processes, one dead, and the follower frozen for 630 of every 670 ms | No refusal and no change of leader in 20 s. The median post took 607 ms, and 611 with 0.5.0. |
+| The same among five, in spaces with referees | None either. The median was 9 ms, and 11 with 0.5.0. |
+| 0.5.0 stores open cancels, held timers and disputed events in 12 spaces, and this release takes over | No timer was early. Each undecidable cancel and each handler that read a disputed time was listed. |
+
+The files on time had 3,074 lines without their tests, and now have 2,620. That is less than the 900 that we had hoped to delete, since referees and held timers stay.
+
+## Wrong guesses
+
+A time stayed known while all clocks that were heard backed it. But when the three right clocks of five fell silent, the guess moved to the two wrong ones, which backed that too.
+No seed found it, and an older test of the comparison did. They must now back the time that the node had before.
+
+A leader that was 600 ms ahead passed, since a follower echoes a kept entry again at each beat, and the stamp had come by then. Only the answer to a repeated question now clears a contradiction.
