@@ -124,3 +124,37 @@ fn a_confined_program_learns_only_of_its_own_posters_and_of_no_other_space() {
     assert_eq!(seen(&space, "own").1, json!({ "root": root, "user": "ada", "traceparent": TRACE }));
     eventually("the trace", || server.requests().into_iter().find(|request| request.contains(TRACE)));
 }
+
+#[test]
+fn a_change_names_a_user_only_for_that_users_own_writes() {
+    let space = Space::running(
+        "on: { sign: (ctx, [id, field]) => ctx.set(id, { ...ctx.get(id), [field]: ctx.event.source.user }) },
+         onChange: { 'issues/': (ctx, { id, before, after, merged }) => ctx.set('audit/' + ctx.event.id, {
+             id, merged, by: ctx.event.cause.user,
+             writers: Object.keys(after).filter((field) => !before?.[field]).map((field) => after[field]),
+         }) }",
+    );
+    std::thread::scope(|threads| {
+        for (thread, name) in ["ada", "ada", "bob", "bob"].into_iter().enumerate() {
+            let user = space.as_user(name, "post");
+            threads.spawn(move || {
+                for (round, id) in (0..50).flat_map(|round| [(round, "shared"), (round, name)]) {
+                    user.run(
+                        "sign",
+                        serde_json::json!([format!("issues/{id}"), format!("{thread}-{round}")]),
+                    );
+                }
+            });
+        }
+    });
+    space.wait_until_drained();
+    let mut writes = 0;
+    for doc in space.get("docs?prefix=audit/").is(200)["docs"].as_array().unwrap() {
+        let (entry, writers) = (&doc["value"], doc["value"]["writers"].as_array().unwrap());
+        let has_one_user = writers.iter().all(|it| *it == writers[0]);
+        assert_eq!(entry.get("by"), has_one_user.then_some(&writers[0]), "{entry}");
+        assert_eq!(entry["merged"] == true, writers.len() > 1, "{entry}");
+        writes += writers.len();
+    }
+    assert_eq!(writes, 400);
+}

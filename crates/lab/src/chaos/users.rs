@@ -29,7 +29,9 @@ impl Users {
     /// But for the admin's, it may only ask queries.
     pub(super) fn client(&self, admin: &Client, space: &str, user: &str) -> Client {
         let Some(key) = self.0.as_ref().filter(|_| user != ADMIN) else { return admin.clone() };
-        let (space, can) = (space.parse().expect("it is a name"), "query".parse().expect("it is a right"));
+        // A query that throws reports in its message, which only a reader of the whole space is told.
+        let (space, can) =
+            (space.parse().expect("it is a name"), "query,read".parse().expect("they are rights"));
         let claims = Claims::user(space, user, can, EXPIRES_AT_S).expect("they are well formed");
         admin.lent_to(&key.sign(&claims)).expect("a token fits a header")
     }
