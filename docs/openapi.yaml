@@ -785,7 +785,7 @@ paths:
       summary: What the cluster has done and why, oldest first; 400 until an upgrade from 0.5.0 is finalized
       parameters:
         - { name: after, in: query, schema: { $ref: "#/components/schemas/Count" }, description: "An entry's `seq`, or 0 for the oldest that is kept. Without it, the newest are given" }
-        - { name: limit, in: query, schema: { type: integer, minimum: 1, default: 100 }, description: "At most 1,000 are given" }
+        - { name: limit, in: query, schema: { type: integer, format: int64, minimum: 1, default: 100 }, description: "At most 1,000 are given" }
       responses:
         "200":
           description: A page of the last 10,000 entries
@@ -800,7 +800,7 @@ paths:
                       type: object
                       properties:
                         seq: { $ref: "#/components/schemas/Count" }
-                        at: { type: integer, description: Milliseconds since 1970 }
+                        at: { type: integer, format: int64, description: Milliseconds since 1970 }
                         kind: { enum: [handover, move, split, leader, joined, restarted, down, back, stalled, retired] }
                         reason:
                           enum: [loss, stuck, retirement, control, return, surplus, disk, waiting, overload, size, growth, zone, team, join, share, election, stop, null]
@@ -808,8 +808,8 @@ paths:
                         node: { type: [string, "null"], description: "The node that it happened to, or the shard's leader" }
                         from: { type: array, items: { type: string }, description: The stores that lose the leadership or a copy }
                         to: { type: array, items: { type: string }, description: The stores that gain it }
-                  next: { type: [integer, "null"], description: "The `after` of the next page" }
-                  last: { type: integer, description: "The newest entry's `seq`, or 0" }
+                  next: { type: [integer, "null"], format: int64, description: "The `after` of the next page" }
+                  last: { type: integer, format: int64, description: "The newest entry's `seq`, or 0" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/cluster/nodes/{name}:

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rustix::process::getpriority_process;
 use rustix::thread::{CpuSet, sched_getaffinity};
 
 use crate::usage::process_cpu_time;
@@ -17,7 +18,7 @@ pub(crate) struct Crowding {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Shares {
     pub busy: f32,
-    /// Without the work of low priority, which would give way.
+    /// Without the work of low priority, which would give way, unless this node has a low priority too.
     pub pressing: f32,
     /// This process's part of that.
     pub own: f32,
@@ -46,7 +47,8 @@ impl Crowding {
             let all = counts.all.saturating_sub(before.all).max(1);
             let share =
                 |of: fn(Counts) -> u64| of(counts).saturating_sub(of(before)).min(all) as f32 / all as f32;
-            let pressing = share(|it| it.busy - it.niced);
+            let is_niced = getpriority_process(None).is_ok_and(|nice| nice > 0);
+            let pressing = if is_niced { share(|it| it.busy) } else { share(|it| it.busy - it.niced) };
             let own = used.saturating_sub(used_before).div_duration_f32(COUNT) / all as f32;
             self.shares = Shares { busy: share(|it| it.busy), pressing, own: own.min(pressing) };
             self.last = (now, counts, used);

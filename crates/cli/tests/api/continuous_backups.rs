@@ -161,7 +161,8 @@ fn only_changes_are_read_through_restarts_splits_and_moves() {
         |_| {},
         |cluster| cluster.restart(&cluster.nodes[0].name.clone()).unwrap(),
         |cluster| cluster.kill_all().and_then(|()| cluster.restart_killed()).unwrap(),
-        |cluster| _ = cluster.add(Role::Both).unwrap(),
+        // Four stores would make do with the shards that three have.
+        |cluster| (0..2).for_each(|_| _ = cluster.add(Role::Both).unwrap()),
     ];
     let mut points = Vec::new();
     for (round, trouble) in troubles.into_iter().enumerate() {

@@ -94,6 +94,8 @@ fn a_join_and_a_rolling_restart_break_no_promise() {
     keeps_every_promise(Together, async |scene| {
         let client = &scene.clients.client;
         let shards = client.cluster().await?.shards;
+        // Four stores would make do with the shards that three have.
+        scene.injector.cluster.add(Role::Both)?;
         scene.injector.cluster.add(Role::Both)?;
         until("shards to split and move", async || {
             let view = client.cluster().await?;

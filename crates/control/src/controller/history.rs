@@ -29,6 +29,8 @@ pub(super) struct History {
     /// With when each happened.
     unstored: Vec<(Millis, Record)>,
     starts: HashMap<NodeId, BootId>,
+    /// This is a cluster's first controller, whose map has had the founders from the start.
+    pub is_founding: bool,
     stalled_at: BTreeMap<(NodeId, Reason), Millis>,
     pub orders: Vec<(RecordKind, Reason)>,
 }
@@ -115,9 +117,14 @@ impl Controller {
         first: Option<(BootId, bool)>,
         activity: &Activity,
     ) {
+        let is_founder = self.history.is_founding && !self.history.starts.contains_key(&node);
         match first {
             Some((boot, is_new)) if self.history.starts.insert(node, boot) != Some(boot) => {
-                self.note(now, if is_new { RecordKind::Joined } else { RecordKind::Restarted }, node);
+                self.note(
+                    now,
+                    if is_new || is_founder { RecordKind::Joined } else { RecordKind::Restarted },
+                    node,
+                );
             }
             _ if self.roll.is_down(node) => self.note(now, RecordKind::Back, node),
             _ => {}

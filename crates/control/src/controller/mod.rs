@@ -114,6 +114,7 @@ impl Controller {
             outgoing: Vec::new(),
         };
         if controller.atlas.version() == 0 {
+            controller.history.is_founding = true;
             let nodes = genesis.nodes.iter().map(|info| Entry::Node { info: info.clone(), draining: false });
             let shards = genesis.routes.iter().cloned().map(Entry::Shard);
             let entries = nodes.chain(shards).chain(genesis.control.clone().map(Entry::Control));
@@ -328,8 +329,7 @@ impl Controller {
         } else if self.roll.has_later_start(now, node, stamp, &activity) {
             return tracing::debug!(node = %info.name, "ignored a report from a start that was replaced");
         }
-        // A founder is on the map from the start.
-        let is_new = self.atlas.node(node).is_none() || map_version == atlas::GENESIS_VERSION;
+        let is_new = self.atlas.node(node).is_none();
         if self.atlas.node(node) != Some(&info) {
             self.store(txn, Entry::Node { info, draining: self.atlas.is_draining(node) });
         }

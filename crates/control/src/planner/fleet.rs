@@ -37,6 +37,8 @@ pub(super) struct Store {
     /// All have the same until the cluster has teams.
     pub team: Option<TeamId>,
     pub is_up: bool,
+    /// On the word of a witness. One that is not up may only be late with its report.
+    pub is_down: bool,
     pub is_draining: bool,
     /// It is up, and is neither draining nor stopping.
     pub is_staying: bool,
@@ -101,7 +103,13 @@ fn number<'a>(numbers: &mut HashMap<Option<&'a Text>, usize>, name: Option<&'a T
 
 impl Fleet {
     pub fn new(now: Millis, atlas: &Atlas, roll: &Roll, conditions: &HashMap<NodeId, Condition>) -> Self {
-        let stranger = Store { machine: usize::MAX, zone: usize::MAX, is_draining: true, ..Store::default() };
+        let stranger = Store {
+            machine: usize::MAX,
+            zone: usize::MAX,
+            is_down: true,
+            is_draining: true,
+            ..Store::default()
+        };
         let (mut fleet, mut machines, mut zones) =
             (Self { stranger, ..Self::default() }, HashMap::default(), HashMap::default());
         for (info, is_draining) in atlas.nodes().filter(|(info, _)| info.role.stores()) {
@@ -115,6 +123,7 @@ impl Fleet {
                 zone: number(&mut zones, info.zone.as_ref()),
                 team: atlas.team(id),
                 is_up: activity.is_some(),
+                is_down: roll.is_down(id),
                 is_draining,
                 is_staying,
                 is_open: is_staying,

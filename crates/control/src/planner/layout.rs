@@ -82,7 +82,6 @@ impl Layout {
             .or_else(|| Some((into_team(subject, fleet)?, Reason::Team)))
             .or_else(|| Some((self.fill(subject, fleet)?, Reason::Join)))
             .or_else(growth)
-            .or_else(|| Some((Order::Lead(self.lighter_leader(subject, fleet)?), Reason::Share)))
     }
 
     /// A sliver is what is left around a hot space. Moving it evens nothing out.
@@ -119,7 +118,7 @@ impl Layout {
     }
 
     /// A copy that lacks its share of leaderships, or any lighter one if the leader has far more than its own.
-    fn lighter_leader(&self, subject: &Subject, fleet: &Fleet) -> Option<NodeId> {
+    pub fn lighter_leader(&self, subject: &Subject, fleet: &Fleet) -> Option<NodeId> {
         let (from, members) = (fleet.store(subject.route.leader?), fleet.stores(&subject.route.replicas));
         let (weight, led) = (subject.weight(), from.weight(Scale::Leads));
         if self.is_sliver(subject) || led <= mean(&members, Scale::Leads) + weight / 4 {

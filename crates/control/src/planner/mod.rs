@@ -304,7 +304,7 @@ impl Planner {
         let planned = self.groups.values().filter(|group| group.plan.is_some()).count();
         self.changing = (waiting + planned).max(usize::from(!is_seated && !sits_out));
         if self.changing == 0 && self.groups.values().all(|it| now >= it.rests_until) {
-            self.conditions.values_mut().for_each(|it| it.is_filling = false);
+            self.conditions.values_mut().for_each(|it| it.is_filling &= it.is_relieved(now));
         }
         decisions
     }
@@ -349,7 +349,7 @@ impl Planner {
                     .insert(id, (Order::Place { members: before.replicas.clone(), leader }, Reason::Return));
                 continue;
             }
-            let is_gone = |node: &NodeId| report.lost.contains(node) || !fleet.store(*node).is_up;
+            let is_gone = |node: &NodeId| report.lost.contains(node) || fleet.store(*node).is_down;
             let is_hopeless = match order {
                 Order::Split(_) => false,
                 Order::Lead(to) => is_gone(to) || is_stopping(to),

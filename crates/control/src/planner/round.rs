@@ -6,11 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewell_model::cluster_history::Reason;
 use tidewell_model::{Millis, NodeId, ShardId, mark};
 
-use super::fleet::{Fleet, Scale};
+use super::fleet::{Fleet, Scale, TURN};
 use super::layout::Layout;
 use super::policy::Policy;
 use super::subject::{Subject, Wish};
-use super::{load, repair};
+use super::{SETTLING_AT_WORST, load, repair};
 use crate::protocol::{Appetite, Order};
 
 pub(super) struct Round<'a> {
@@ -109,22 +109,38 @@ impl<'a> Round<'a> {
         // The heaviest stores give first, and quiet shards are the cheapest to move.
         let held = |it: &Subject| it.route.leader.map(|node| self.fleet.store(node).weight(Scale::Copies));
         subjects.sort_by_cached_key(|it| (Reverse(held(it)), it.load()));
+        self.waiting.extend(subjects.iter().filter(|it| it.group.is_unsure()).map(|it| it.route.shard));
+        subjects.retain(|it| it.is_sound(&self.fleet));
+        subjects.retain(|subject| {
+            let Some(wish) = layout.wish(subject, &self.fleet) else { return true };
+            self.grant(
+                subject,
+                wish.clone(),
+                may_start && !(has_urgent_copies && wish.0.members().is_some()),
+            );
+            false
+        });
+        // Moves change who leads what, so leaders are evened out after them.
         for subject in subjects {
-            let fleet = &self.fleet;
-            let wish = subject.is_sound(fleet).then(|| layout.wish(&subject, fleet)).flatten();
-            let is_due = |(order, _): &Wish| {
-                let is_held_up = match order {
-                    Order::Place { .. } => has_urgent_copies,
-                    Order::Lead(to) => fleet.store(*to).appetite != Appetite::Willing,
-                    Order::Split(_) => false,
-                };
-                may_start && !is_held_up && subject.is_rested(self.now) && subject.has_turn(fleet, order)
-            };
-            match wish {
-                Some(wish) if is_due(&wish) => self.order(&subject, wish),
-                None if !subject.group.is_unsure() => {}
-                _ => drop(self.waiting.insert(subject.route.shard)),
-            }
+            let Some(to) = layout.lighter_leader(&subject, &self.fleet) else { continue };
+            let copies_nothing = |node| self.fleet.store(node).has_turn(Scale::Copies, TURN);
+            let is_time = copies_nothing(to) && subject.route.leader.is_some_and(copies_nothing);
+            self.grant(&subject, (Order::Lead(to), Reason::Share), may_start && is_time);
+        }
+    }
+
+    /// For a change that is not urgent. It also waits while its shard rests, or its next leader is still settling.
+    fn grant(&mut self, subject: &Subject, wish: Wish, is_time: bool) {
+        let is_split = matches!(wish.0, Order::Split(_)) && subject.load() > 0;
+        let successor =
+            subject.after(Some(&wish.0)).1.filter(|&it| is_split || Some(it) != subject.route.leader);
+        let is_settling = successor
+            .map(|node| self.fleet.store(node))
+            .is_some_and(|it| it.appetite != Appetite::Willing && it.condition.sated_for < SETTLING_AT_WORST);
+        if is_time && !is_settling && subject.is_rested(self.now) && subject.has_turn(&self.fleet, &wish.0) {
+            self.order(subject, wish);
+        } else {
+            self.waiting.insert(subject.route.shard);
         }
     }
 }

@@ -98,27 +98,32 @@ impl<'a> Subject<'a> {
         leader.into_iter().for_each(|leader| fleet.add(Scale::Leads, leader, weight));
     }
 
-    /// Whose turn the order takes. The leader sends each newcomer its copy.
-    fn parties(&self, order: &Order) -> (Scale, Vec<NodeId>) {
+    /// How much of whose turn the order takes. The leader sends each newcomer its copy, and gains it as a peer.
+    fn costs(&self, order: &Order) -> (Scale, Vec<(NodeId, u64)>) {
         let (scale, others) = match order {
-            Order::Place { members, .. } => (Scale::Copies, without(members, &self.route.replicas)),
+            Order::Place { members, .. } => {
+                let before = self.group.plan.as_ref().map_or(self.route, |plan| &plan.before);
+                (Scale::Copies, without(members, &before.replicas))
+            }
             Order::Lead(to) => (Scale::Leads, vec![*to]),
             Order::Split(_) => (Scale::Leads, Vec::new()),
         };
-        (scale, others.into_iter().chain(self.route.leader).collect())
+        let cost = self.cost(scale);
+        let leaders = self.route.leader.map(|node| (node, TURN.min(cost * others.len().max(1) as u64)));
+        (scale, others.into_iter().map(|node| (node, cost)).chain(leaders).collect())
     }
 
     pub fn stores_have_turn(&self, fleet: &Fleet, order: &Order) -> bool {
-        let (scale, parties) = self.parties(order);
-        parties.into_iter().all(|node| fleet.store(node).has_turn(scale, self.cost(scale)))
+        let (scale, costs) = self.costs(order);
+        costs.into_iter().all(|(node, cost)| fleet.store(node).has_turn(scale, cost))
     }
 
     pub fn has_turn(&self, fleet: &Fleet, order: &Order) -> bool {
-        self.stores_have_turn(fleet, order) && (self.load() == 0 || fleet.has_turn(self.parties(order).0))
+        self.stores_have_turn(fleet, order) && (self.load() == 0 || fleet.has_turn(self.costs(order).0))
     }
 
-    fn take_turn(&self, fleet: &mut Fleet, (scale, parties): (Scale, Vec<NodeId>)) {
-        parties.into_iter().for_each(|node| fleet.spend(scale, node, self.cost(scale)));
+    fn take_turn(&self, fleet: &mut Fleet, (scale, costs): (Scale, Vec<(NodeId, u64)>)) {
+        costs.into_iter().for_each(|(node, cost)| fleet.spend(scale, node, cost));
         if self.load() > 0 {
             fleet.count_change(scale);
         }
@@ -129,14 +134,19 @@ impl<'a> Subject<'a> {
         let order = self.group.plan.as_ref().map(|plan| &plan.order);
         self.weigh(fleet, order, 1);
         if let Some(order) = order {
-            self.take_turn(fleet, self.parties(order));
+            self.take_turn(fleet, self.costs(order));
         } else if now < self.group.settles_at && self.load() > 0 {
-            self.take_turn(fleet, (Scale::Leads, self.route.leader.into_iter().collect()));
+            let costs = self.route.leader.map(|node| (node, self.cost(Scale::Leads)));
+            self.take_turn(fleet, (Scale::Leads, costs.into_iter().collect()));
         }
-        self.report
-            .learners
+        let planned = self
+            .after(order)
+            .0
             .iter()
-            .for_each(|&node| fleet.spend(Scale::Copies, node, self.cost(Scale::Copies)));
+            .filter(|it| self.group.plan.as_ref().is_some_and(|plan| !plan.before.replicas.contains(it)));
+        for node in without(&self.report.learners, &Vec::from_iter(planned.copied())) {
+            fleet.spend(Scale::Copies, node, self.cost(Scale::Copies));
+        }
         for &node in &self.route.replicas {
             let part = if Some(node) == self.route.leader { 1.0 } else { FOLLOWERS_PART };
             fleet.add_work(node, part * self.group.load);
@@ -147,7 +157,7 @@ impl<'a> Subject<'a> {
     pub fn book(&self, fleet: &mut Fleet, order: &Order) {
         self.weigh(fleet, None, -1);
         self.weigh(fleet, Some(order), 1);
-        self.take_turn(fleet, self.parties(order));
+        self.take_turn(fleet, self.costs(order));
     }
 
     /// The leader stays if its copy does. Otherwise its successor is one that it can hand over to directly: one that votes

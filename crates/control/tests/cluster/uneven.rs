@@ -289,3 +289,20 @@ fn many_small_shards_against_few() {
         }
     }
 }
+
+#[test]
+fn a_new_team_that_is_relieved_while_it_fills_gets_the_rest_of_its_share_later() {
+    let mut cluster = grown_to(3);
+    fill(&mut cluster, 600, Space { load: 5, bytes: 4 << 20 });
+    (3..6).for_each(|number| cluster.start(&store(number)));
+    while copies(&cluster).0 < 9 {
+        cluster.run(100);
+    }
+    cluster.appetites.insert(store(4).id(), Appetite::Overloaded);
+    cluster.run(2_000);
+    cluster.appetites.clear();
+    cluster.settle();
+    assert!(copies(&cluster).0 < 24);
+    cluster.run(700_000);
+    assert_eq!((copies(&cluster), leaders(&cluster)), ((24, 24), (8, 8)));
+}

@@ -128,7 +128,12 @@ async fn demand_calm(world: &World, fleet: &Fleet, clients: &Clients<'_>) -> Res
 
 pub fn run_calm(seed: u64) -> Result<Passed> {
     run_alone(async move {
-        let world = World::new(seed, |rng| Knobs { stores_execute: true, ..Knobs::of_a_fleet(rng) });
+        // Each space stands for five.
+        let world = World::new(seed, |rng| Knobs {
+            stores_execute: true,
+            cold_space_cost: Duration::from_millis(10),
+            ..Knobs::of_a_fleet(rng)
+        });
         let (disturbance, machines) = (Disturbance::ALL[seed as usize % 8], 4 + seed as usize / 8 % 4);
         let (start_over, (separate, full_load, only_copies)) = Default::default();
         let shape = FleetShape { separate, start_over, slowdown: 1, full_load, only_copies };

@@ -1,0 +1,62 @@
+# Work moves only for harm or a lasting cause
+
+[The manual](../docs/placement.md) has the rules. This entry replaces those of [placement](placement.md), [relief](relief.md) and [health](health.md).
+
+## The problem
+
+At a35585d0 twelve mechanisms moved work, and four pairs of them undid each other. These are earlier measurements of that commit.
+
+| What | Seen |
+|---|---|
+| Six one-core nodes at 5,000 events a second, no fault, 300 s | 140 new leaderships, 13 copies, 8 splits. Every second with a p99 over 50 ms lay within 6 s of a move. |
+| Nine machines with 40 million documents, no fault, six minutes | 99 changes of leader and 22 snapshots. Blind to load: one change. |
+| One store nearly full for 3 s, in the planner's model | 24 to 27 GB copied |
+| One store silent for 15 s, likewise | 21 to 25 GB copied |
+
+The planner acted on a busy share of 63%, but ticks use whatever CPU is spare, so a machine looks 50 to 65% busy at any load. A blind planner was no fix: with one slow
+machine of three it missed 9,428 events at 20,000 a second.
+
+## Decisions
+
+| Question | Chosen | Why not the other |
+|---|---|---|
+| What is harm? | The wait in a store's own queues: 25 ms for 1.5 s, in the Raft thread or the median lane. | A busy share shows no CPU quota, and is high on healthy nodes. It now only vetoes a taker. |
+| Who decides? | The planner alone. The store says willing, sated or overloaded. | When stores shed by themselves, the planner gave the shards back, and probation had to referee. |
+| How does that travel? | In the old field `most_leads`: none, its present count, or one fewer. | A new field would leave a cluster without relief until `finalize`. A controller of 0.5.0 reads the field rightly too. |
+| What does a taker's room cost? | The dearer of two prices for a request: the taker's busy time, and the giver's own CPU time. | By the taker's price alone, an idle machine seems to have room for a space that saturates any machine. By the giver's busy share, a machine with a busy neighbour could never give its one shard away. Both were reasoned. |
+| What is a share? | A part of all hashes. | Loads wander each minute, and bytes follow the hashes anyway. Counts would make the slivers around a hot space look like a surplus. |
+| What of stores beyond a multiple of three? | They are a team's fourth and fifth members. | Loners that took single copies from all teams needed three further rules, and [once circled](placement.md#copies-that-circled). |
+| What does a loss do to teams? | Nothing. Other stores take the copies as guests, and a shard stays put while any of its members' teams is short. | Forming teams of the survivors copied up to twice what was lost. |
+| Who is filled? | Only a store under 70% of its share, and then until it has all of it. | A band around the mean lets a loss set off further moves. One loss among six leaves the survivors at 83%. |
+| Who leads after a move? | The leader stays if it can. Else it is a store that votes already, or that gets a follower's vote. | A newcomer that takes the leader's own vote needs two handovers. |
+| Where is the history? | In the control group's table, after the map's rows. | In the map, every node would cache it. In a log file, it would move with the controller. |
+
+The foreman used to remove a lost member as soon as its replacement was added. It now keeps it until one of the two votes, so a store that returns can win.
+
+## Many small shards against few
+
+`many_small_shards_against_few` in `control/tests/cluster/uneven.rs` runs the real planner for ten minutes. Machines have speeds from 0.67 to 1.33, the load is ranked as in `tidewell-lab fleet`, and other spaces are popular each minute.
+A cell gives three seeds: the percentage of requests whose leader was saturated, and the handovers. Moves cost nothing in the model.
+
+| Machines, mean busy | 2 shards a store | 8 | 16 |
+|---|---|---|---|
+| 6, 53 to 65% | 0.1, 5.2, 0.1% (1, 2, 1) | 0.1, 0.1, 0% (2, 2, 0) | 0.1, 0.2, 0% (2, 4, 0) |
+| 6, 62 to 75% | 3.0, 14.9, 3.4% (4, 5, 3) | 0.1, 2.7, 0.1% (6, 44, 2) | 0.2, 1.2, 0.3% (7, 56, 7) |
+| 24, 54 to 62% | 0.1, 3.4, 2.6% (5, 11, 14) | 0.1, 2.4, 1.8% (8, 48, 33) | Not run |
+
+With two shards a store, half a machine's work often fits no taker. Eight take most of the gain. Among 24 machines they gain little, since a leadership stays within its team, and a team of three slow machines waits two minutes for a copy to move.
+Lending leases in slices, the other option, was not built.
+
+Shards cost something too. Twenty simulated one-core machines with two stores each, at a slowdown of 4, were 18% busy when idle with 384 shards, and took 88 s to settle, against 19 to 23 s with 96. So beyond 96 shards a cluster
+wants one and a half for each core, and at least two for each store. Fleets of one-core machines keep the counts that they had.
+
+## Wrong guesses
+
+- **Relief never fired in the first test.** The controller took the list of led shards out of a report before it kept the report, so no store seemed to lead more than it wanted.
+- **A slow machine got its shards back after ten minutes, and waited again.** It now gets them only while it is under 65% busy.
+- **Splitting whatever did not fit** cut slivers in a full fleet, until some fitted. Only a shard with a third of its store's load is split now.
+- **An empty shard seemed free to move.** Three slow founders sent all 24 to 27 new stores at once, and the heartbeats for so many peers saturated them for good. A leader now pays for each newcomer until the move ends.
+- **A late report seemed reason to drop a plan.** An overloaded controller then undid 90 moves in one start of thirty machines. Only a witnessed silence counts now.
+- **A handover in an idle group could wait 30 s.** The group had gone quiet before its leader heard that the successor was fit. A refused transfer now wakes it.
+- **Leaders were evened out while copies still moved,** which handed shards over that were about to leave. They now wait for the copies.
+- **A new team that was relieved while it filled** stayed at 18 copies against 30, since that is over 70% of the mean. It now goes on later.
