@@ -115,8 +115,11 @@ fn only_a_refusal_that_is_stored_under_its_key_says_that_nothing_happened() {
     assert!(!without_key.contains("kept"), "{without_key}");
 
     let token = space.token(&["--space", &space.name, "--user", "ada", "--can", "read"]);
-    let output =
-        space.with_token(&token).command(&["put", "--space", &space.name, "a", "4"]).output().unwrap();
+    let mut put = crate::command_links::command_at(
+        &space.cluster.nodes[0].url,
+        &["put", "--space", &space.name, "a", "4"],
+    );
+    let output = put.env("TIDEWELL_TOKEN", token).output().unwrap();
     crate::support::assert_contains(String::from_utf8_lossy(&output.stderr), "may have taken effect");
 }
 
