@@ -767,6 +767,7 @@ paths:
                         leads: { $ref: "#/components/schemas/Count" }
                         spaces: { $ref: "#/components/schemas/Count" }
                         secrets: { type: array, items: { type: string }, description: "The ids of its secrets, its own first" }
+                        cutLinks: { type: array, items: { type: string }, description: The nodes that it reaches only through a third }
                   shards: { $ref: "#/components/schemas/Count" }
                   groups: { $ref: "#/components/schemas/Count" }
                   underReplicated: { $ref: "#/components/schemas/Count" }
