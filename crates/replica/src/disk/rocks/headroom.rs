@@ -70,13 +70,17 @@ impl Rocks {
 
     /// Whether they need more than they were fitted to, as when they lag.
     pub(super) fn claims_too_much(&self) -> bool {
-        self.room_to_compact() > self.free_before_compactions() / 3
+        self.room_to_compact() > self.usual_claim()
+    }
+
+    fn usual_claim(&self) -> u64 {
+        self.free_before_compactions() / 10 * 3
     }
 
     /// The part of [`Rocks::room_to_compact`] that is on the disk already, or is a backlog.
     pub fn passing_claim(&self) -> u64 {
         let (claim, written) = (self.room_to_compact(), self.headroom.written_bytes.load(Relaxed));
-        let excess = self.backlog().map_or(0, |_| claim.saturating_sub(self.free_before_compactions() / 3));
+        let excess = self.backlog().map_or(0, |_| claim.saturating_sub(self.usual_claim()));
         (written + excess).min(claim)
     }
 
@@ -84,9 +88,9 @@ impl Rocks {
         *self.headroom.backlog.lock()
     }
 
-    /// What new files may add until compactions claim nearly half of the free disk. Each byte also takes one of that.
+    /// What new files may add until compactions claim a third of the free disk. Each byte also takes one of that.
     fn room_for_files(&self) -> u64 {
-        (self.free_before_compactions() / 12 * 5).saturating_sub(self.room_to_compact()) / 17 * 12
+        (self.free_before_compactions() / 3).saturating_sub(self.room_to_compact()) / 4 * 3
     }
 
     fn is_compaction_due(&self) -> bool {
@@ -94,11 +98,10 @@ impl Rocks {
             && self.awaits_compaction(0)
     }
 
-    /// Then a file of this size must wait. A backlog would otherwise claim all of the free disk.
-    pub(super) fn is_working_off_its_claim(&self, file_bytes: u64, waited: Duration) -> bool {
+    /// Then a further file must wait. A backlog would otherwise claim all of the free disk.
+    pub(super) fn is_working_off_its_claim(&self, waited: Duration) -> bool {
         self.measure_headroom();
-        self.claims_too_much()
-            && self.room_for_files() < file_bytes
+        self.room_for_files() == 0
             && self.is_compaction_due()
             && (waited < LONGEST_WAIT_FOR_A_START || self.count(properties::NUM_RUNNING_COMPACTIONS) > 0)
     }

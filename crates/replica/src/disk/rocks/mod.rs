@@ -172,7 +172,7 @@ impl Rocks {
         // The writer drops its file from the page cache, but these are the rows most likely to be read.
         read_into_page_cache(&path, &mut stints).ok();
         let file_bytes = fs::metadata(&path).map_err(io_error)?.len();
-        self.wait_for_compaction(file_bytes);
+        self.wait_for_compaction();
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
         let errors = self.count(properties::BACKGROUND_ERRORS);
@@ -246,10 +246,10 @@ impl Rocks {
     }
 
     /// RocksDB holds back only the writes that go to its memtables.
-    fn wait_for_compaction(&self, file_bytes: u64) {
+    fn wait_for_compaction(&self) {
         let began = std::time::Instant::now();
         while self.awaits_compaction(tuning::MAX_FIRST_LEVEL_FILES)
-            || self.is_working_off_its_claim(file_bytes, began.elapsed())
+            || self.is_working_off_its_claim(began.elapsed())
         {
             std::thread::sleep((began.elapsed() / 8).clamp(COMPACTION_POLL, 20 * COMPACTION_POLL));
         }
