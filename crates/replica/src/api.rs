@@ -76,6 +76,11 @@ impl Config {
         self.heartbeat_ms / 5
     }
 
+    /// A snapshot's table is written like other rows up to this size. As a file of its own it would bring the next compaction nearer.
+    pub(crate) fn import_after_bytes(&self) -> usize {
+        self.flush_bytes / 8
+    }
+
     /// A transfer between two copies that makes no progress for this long is given up.
     pub(crate) fn stall_ms(&self) -> Millis {
         5 * self.election_ms

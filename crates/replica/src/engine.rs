@@ -44,8 +44,8 @@ pub enum EngineWrite<'a> {
 
 /// A step in taking a snapshot's rows in as whole files, which costs far less than writing them.
 ///
-/// An earlier batch has deleted all rows in the range, and nobody reads or writes it meanwhile. The rows become durable,
-/// and visible, at any moment after that batch and the `End`. Both the `Begin` and the `End` need a flush to follow.
+/// An earlier batch has deleted all rows in the range. Nobody reads it meanwhile, or writes a key of the import. The rows
+/// become durable, and visible, at any moment after that batch and the `End`, which needs a flush to follow.
 #[derive(Clone, Debug)]
 pub enum Import {
     Begin(HashRange),

@@ -2,7 +2,7 @@
 //!
 //! Each ends with a new record in the engine. The log follows only when that is flushed, so a crash
 //! finds either the old log, or a state that is at least as new as the log's start. A snapshot's rows
-//! are [imported](Import) under a record that calls them partial until the engine has them all.
+//! are written or [imported](Import) under a record that calls them partial until the engine has them all.
 //!
 //! Rows are deleted for three reasons only: a checked chunk of a newer state has arrived, a newer state lives on
 //! without the copy, or the group has lost the copy's history (`rollback.rs`). Always, only rows in a range that it claims.
@@ -27,6 +27,9 @@ pub(super) struct Install {
     pub pull: Pull,
     /// Known from the first chunk on.
     applied: Option<Position>,
+    /// What has come of the present table.
+    table_bytes: usize,
+    /// Some of its rows are.
     pub is_imported: bool,
 }
 
@@ -35,7 +38,7 @@ impl Install {
     pub fn new(source: NodeId, nonce: u64, own: &Record, theirs: &Record) -> Self {
         let rehearsal = own.has_state() && [own.contents, theirs.contents].contains(&Contents::Damaged);
         let pull = Pull { nonce, from: Cursor::default(), rehearsal, window: Window::default() };
-        Self { source, pull, applied: None, is_imported: false }
+        Self { source, pull, applied: None, table_bytes: 0, is_imported: false }
     }
 }
 
@@ -137,7 +140,7 @@ impl<T> Group<T> {
     pub fn on_chunk(&mut self, context: &mut Context<T>, chunk: Chunk, is_taken: bool) {
         self.mark_dirty(context);
         let Some(Recovery { step: Step::Installing(goal, install), .. }) = self.recovery() else { return };
-        let (goal, source, mut is_imported) = (*goal, install.source, install.is_imported);
+        let (goal, &mut Install { source, mut is_imported, mut table_bytes, .. }) = (*goal, &mut *install);
         if chunk.pull != install.pull {
             return;
         }
@@ -166,15 +169,13 @@ impl<T> Group<T> {
                 // Rows may take less on the disk than they were counted for in memory.
                 context.engine.want_flush();
             }
-            if from == Cursor::default() {
-                is_imported = chunk.next.is_some() && self.may_import(context);
-            }
-            if from == Cursor::default() && is_imported {
-                mark!("a snapshot is imported");
-                context.engine.imports.stage(self.id, Import::Begin(chunk.record.layout.range));
-                context.engine.want_flush();
-            }
-            if is_imported {
+            let goes_on = chunk.next.as_ref().is_some_and(|next| next.table == from.table);
+            table_bytes = if goes_on { table_bytes + chunk.rows.len() } else { 0 };
+            if table_bytes > context.config.import_after_bytes() && self.may_import(context) {
+                if !std::mem::replace(&mut is_imported, true) {
+                    mark!("a snapshot is imported");
+                    context.engine.imports.stage(self.id, Import::Begin(chunk.record.layout.range));
+                }
                 context.engine.imports.stage(self.id, Import::Rows(chunk.rows));
             } else {
                 context.engine.rows(chunk.rows);
@@ -194,7 +195,7 @@ impl<T> Group<T> {
             context,
             Step::Installing(
                 goal,
-                Install { source, pull, applied: Some(chunk.record.applied), is_imported },
+                Install { source, pull, applied: Some(chunk.record.applied), table_bytes, is_imported },
             ),
         );
     }

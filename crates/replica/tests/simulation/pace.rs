@@ -112,7 +112,7 @@ fn writers_are_slowed_for_a_copy_that_could_never_catch_up_and_only_while_it_ask
     assert_eq!(taken_in(&mut cluster, 1_000), 100);
 
     cluster.restart_with(3, Disk::default());
-    cluster.await_that("the writers to be slowed", |cluster| !cluster.begin(leader, 0, true));
+    assert!((0..30_000).any(|_| taken_in(&mut cluster, 10) == 0), "the writers were never slowed");
     cluster.crash(3);
     cluster.run(1_100);
     assert_eq!(taken_in(&mut cluster, 1_000), 100);
