@@ -39,3 +39,5 @@ The bits state what is known, so their absence is safe. An executor that has not
 
 The scheduler's oracle replays each wave run by run, and evaluates every derived value between them. An event must say `merged` unless one step took the value from `before` to `after`.
 That holds in all of the scheduler's random tests. One of them also requires that awaited commits never say it.
+
+The checker holds each event without `merged` to one commit, and 120 new seeds of the simulator pass. On real nodes under imports, deploys and faults, 789 of 3,033 events of derived values said `merged`, and no other had passed over a state.
