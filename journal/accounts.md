@@ -31,7 +31,7 @@ Three more things followed from the walk:
 - A program that is slower than clients' writes slows the writes that fire it. Nothing tells it from one that is catching up after an outage.
 - An owner that keeps sending to its own failing program fills its own room with the bounces in the end, at over four times the size.
 - Before `finalize` the list of heavy accounts is not stored. Each account then counts as heavy, and none is cut off for growth.
-- The code grew, where it was meant to shrink: `rules/room/` and `confined_triggers.rs` had 936 lines, and have about 990. The rules for documents' shares stayed, and the check on a heavy program's runs is new.
+- The code grew, where it was meant to shrink: `rules/room/` and `confined_triggers.rs` had 938 lines, and have 1,005. The rules for documents' shares stayed, and the check on a heavy program's runs is new.
 
 ## Evidence
 
