@@ -48,6 +48,8 @@ const USUAL_PER_EXCESS: Micros = 32;
 const TRICKLE: Millis = 20;
 /// Usual work that has waited this long may need other lanes to give way.
 const HARMED_AFTER: Millis = 50;
+/// A lane that takes in less weight in about a second is not why the Raft thread is late, and refusing would not help.
+const LIGHT_LOAD: f32 = 256.0;
 const MOST_PASSED_ON: usize = 4_096;
 const LONG_BACKLOG: Micros = 1_000_000;
 
@@ -84,6 +86,8 @@ pub struct Admission {
     /// What the excess that waits may take without room, and when some last went on.
     owed: Micros,
     excess_went_at: Millis,
+    /// The weight of the calls that have gone on, which fades over a second.
+    load: f32,
     /// Of usual calls, at the last sweep.
     usual_wait: Millis,
     /// A call has gone on in this round, or an event has finished.
@@ -97,6 +101,7 @@ impl Admission {
     /// Begins a round.
     pub fn update(&mut self, now: Millis) {
         let passed = now.saturating_sub(std::mem::replace(&mut self.now, now));
+        self.load *= 1e3 / (1e3 + passed as f32);
         let is_calm = self.surge.is_calm(now);
         self.spare.update(passed, self.window.is_quick() && is_calm);
         let wants_room = self.new_work.has_turns() && !self.gives_way() && !self.spare.is_saturated();
@@ -194,6 +199,7 @@ impl Admission {
             Class::Usual => self.window.on_usual_call(cost),
             Class::Excess => self.excess_went_at = self.now,
         }
+        self.load += weight as f32;
         self.surge.on_admitted(class, self.new_work.waiting);
         self.has_moved = true;
         self.owed = match (self.new_work.waiting[Class::Excess as usize], class) {
@@ -323,7 +329,7 @@ impl Admission {
 
     /// A proposal has waited this long for the Raft thread, beyond its tick.
     pub fn on_log_delay(&mut self, delay: Millis) {
-        self.window.on_log_delay(delay);
+        self.window.on_log_delay(if self.load >= LIGHT_LOAD { delay } else { 0 });
     }
 
     /// `pending` events are left in the space.

@@ -516,6 +516,20 @@ fn usual_calls_do_not_wait_for_spaces_whose_loads_hang() {
 }
 
 #[test]
+fn a_late_raft_thread_holds_back_a_flood_but_not_a_few_calls() {
+    let (mut lane, mut keys) = (Lane::new(300), 0u64..);
+    while lane.now < 20_000 {
+        lane.admission.on_log_delay(100);
+        keys.by_ref()
+            .take(if lane.now < 10_000 { 80 } else { 1 })
+            .for_each(|key| lane.post(1 + key as usize % 300, key));
+        lane.step(100.0);
+    }
+    assert!(lane.seconds[9].finished < 1_000, "{}", lane.seconds[9].finished);
+    assert_eq!((refusals(&lane.seconds[12..]), lane.seconds[19].finished), (0, 100));
+}
+
+#[test]
 fn a_surge_that_pauses_for_a_second_is_not_taken_for_a_new_burst() {
     let seconds = Lane::new(300).play(|now| if (10_000..11_500).contains(&now) { 50 } else { 200 }, |_| 100);
     assert_held(&seconds[12..20], 100, 300);
