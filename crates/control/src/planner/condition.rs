@@ -22,6 +22,8 @@ pub(super) struct Condition {
     pub sated_for: Millis,
     pub full_for: Millis,
     relieved_until: Option<Millis>,
+    /// Until then it does not even relieve another, or a nearly full cluster would pass its shards round.
+    pub spared_until: Millis,
     /// One of its copies was stuck. Until then it gets a copy only if no other store can make up for a loss.
     pub shunned_until: Millis,
     /// It has had far less than its share of copies, and the moves that mend that have not ended.
@@ -52,12 +54,12 @@ impl Condition {
 
     /// An order takes a leadership or a copy from the store.
     pub fn give_up(&mut self, now: Millis, reason: Reason, policy: &Policy) {
+        if matches!(reason, Reason::Waiting | Reason::Overload) {
+            (self.relieved_until, self.spared_until) =
+                (Some(now + policy.respite()), now + policy.lasting / 2);
+        }
         match reason {
-            Reason::Waiting => self.relieved_until = Some(now + policy.respite()),
-            Reason::Overload => {
-                self.relieved_until = Some(now + policy.respite());
-                self.waited_for = policy.lasting.saturating_sub(policy.rest);
-            }
+            Reason::Overload => self.waited_for = policy.lasting.saturating_sub(policy.rest),
             Reason::Stuck => self.shunned_until = now + policy.respite(),
             _ => {}
         }

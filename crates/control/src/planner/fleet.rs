@@ -49,6 +49,7 @@ pub(super) struct Store {
     /// Its disk does not keep up with the copies that it has.
     pub stalls: bool,
     pub is_relieved: bool,
+    pub is_spared: bool,
     /// Its free disk beyond the reserve.
     pub room: u64,
     pub cores: u64,
@@ -129,6 +130,7 @@ impl Fleet {
                 is_open: is_staying,
                 stalls: activity.is_some_and(|it| it.remarks.stalls) || now < condition.shunned_until,
                 is_relieved: condition.is_relieved(now),
+                is_spared: now < condition.spared_until,
                 room: activity.and_then(|it| it.room).unwrap_or(u64::MAX),
                 cores: activity.map_or(0, |it| it.remarks.cores.into()),
                 appetite: activity.map_or(Appetite::Sated, |it| it.appetite()),

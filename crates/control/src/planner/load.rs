@@ -36,7 +36,7 @@ pub(super) fn has_room(subject: &Subject, fleet: &Fleet, taker: &Store, part: f6
 }
 
 fn is_willing(store: &Store) -> bool {
-    store.is_open && store.appetite == Appetite::Willing
+    store.is_open && !store.is_spared && store.appetite == Appetite::Willing
 }
 
 /// To each copy that could lead the shard, the least busy first.

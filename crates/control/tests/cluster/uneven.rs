@@ -306,3 +306,19 @@ fn a_new_team_that_is_relieved_while_it_fills_gets_the_rest_of_its_share_later()
     cluster.run(700_000);
     assert_eq!((copies(&cluster), leaders(&cluster)), ((24, 24), (8, 8)));
 }
+
+#[test]
+fn a_store_that_has_just_been_relieved_relieves_no_other() {
+    let mut cluster = grown_to(3);
+    fill(&mut cluster, 600, Space { load: 2, bytes: 0 });
+    let [first, second, third] = [0, 1, 2].map(|number| store(number).id());
+    cluster.appetites = [(first, Appetite::Overloaded)].into();
+    cluster.run(2_000);
+    cluster.appetites = [(second, Appetite::Overloaded), (third, Appetite::Sated)].into();
+    cluster.run(2_000);
+    let led = led_by(&cluster, first);
+    cluster.run(50_000);
+    assert!(led < 8 && led_by(&cluster, first) == led);
+    cluster.run(20_000);
+    assert!(led_by(&cluster, first) > led);
+}
