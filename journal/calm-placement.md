@@ -50,6 +50,24 @@ Lending leases in slices, the other option, was not built.
 Shards cost something too. Twenty simulated one-core machines with two stores each, at a slowdown of 4, were 18% busy when idle with 384 shards, and took 88 s to settle, against 19 to 23 s with 96. So beyond 96 shards a cluster
 wants one and a half for each core, and at least two for each store. Fleets of one-core machines keep the counts that they had.
 
+## On real nodes
+
+One-core nodes ran `bench tidewell --client shared`, one run each, on a virtual machine that compiled and tested throughout and shared its disk. a35585d0 was a release build and the new code a test build, which used
+about 40% more CPU time at the same rate. So the counts of moves compare, and the waits flatter a35585d0. Every answer was right. Times are in ms.
+
+| Run | a35585d0 | New |
+|---|---|---|
+| Three nodes, 3,600 a second, 150 s, no fault | No move at 43% busy. Longest wait 182. | No move at 58% busy, but two handovers before the stage began. Longest wait 64. |
+| 3 to 6 at 3,000 a second, the new three on two cores | 19 copies, 7 splits, 8 handovers. Longest wait 385. | 36 smaller copies, 23 splits, 1 handover. Longest wait 1,504, with syncs of up to 430. An earlier run, before the last two wrong guesses below were mended: 5,997, and 9 refused. |
+| Then 6 to 5 | Longest wait 1,134 | 319. The earlier run: 1,574. |
+| One of four killed, 3,000 a second | Whole after 19 s. Longest wait in the repair 85. | Whole after 48 s. 1,254, and none refused. |
+| 40% of one node's core taken, 4,000 a second | Both shards left within 5 s. p99 under 30 from then on. | 12 handovers in 45 s, p99 of up to 618, and 1,923 missed. The three had no room left. |
+| The same at 4,500 | Not run | 7 handovers, and within the limits after 37 s |
+| Three nodes of a35585d0, upgraded and finalized at 3,000 a second | | 18 splits in 25 s. One node saturated: 396 missed, longest wait 3,465. Splits now wait for a leader that has just been slow. |
+
+In the upgrade, the same build was about as busy with 24 shards as with 6. **Only the first row meets its target.** A copy takes about 3 s however small it is, so repairs that take turns are slower for small shards.
+The slow node took shards back to relieve the others, so a store that has been relieved is now spared for a minute. Neither that nor the waiting splits were timed.
+
 ## Wrong guesses
 
 - **Relief never fired in the first test.** The controller took the list of led shards out of a report before it kept the report, so no store seemed to lead more than it wanted.
