@@ -92,3 +92,5 @@ and refused the right backup too. Now one row of each format is checked first.
 Refusing the folder by its label would have met the second need and not the first. A folder cannot tell the two cases apart, but a link can. A node that meets a store of an earlier release, while both have version 4, refuses the link and stops with advice. It can have led nothing beside that store, and its label rises only with its map. If all nodes have stopped, no such store is met, and the first controller raises the cluster to version 5.
 
 The decoder for 0.4.0's deltas stays for the same reason: the log of such a folder holds them, and so can that of a cluster which was finalized just before.
+
+**Tried with the real 0.5.0.** A store and then an executor of 0.6.0 were started in a running cluster of version 4. Each stopped with the advice, the label stayed at 4, and 0.5.0 took the folder back. Four clusters of version 5 were rolled to 0.6.0 under the promise checker's load, finalized and then harmed, three with nodes of both roles and one with separate executors. None broke a promise, in about 300,000 checks each. Nor did one that was rolled to 0.6.0 and back. No fault was injected while the releases were mixed.
