@@ -53,6 +53,11 @@ impl Health {
         self.mean_delay / 1_000
     }
 
+    /// Whether work waits now, or has just done so.
+    pub fn is_behind(&self) -> bool {
+        self.slow_for > 0
+    }
+
     pub fn busy(&self) -> u64 {
         self.busy
     }

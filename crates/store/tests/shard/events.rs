@@ -77,13 +77,16 @@ fn a_post_to_nowhere_changes_nothing() {
 }
 
 #[test]
-fn waiting_longer_and_posting_again_scan_nothing() {
+fn waiting_longer_reads_nothing_and_posting_again_scans_nothing() {
     let mut world = World::new(Mode::Warm);
     world.install("a");
     let event = expect!(Response::Event, world.ok("a", post("1", Some("key"), 0)));
-    let before = world.disk.scans.get();
-    world.send("a", Request::Event { id: event.id, only_for: None, wait: 2_000 });
+    let (before, reads) = (world.disk.scans.get(), world.disk.reads.get());
+    let wait = |user: &str| Request::Event { id: event.id.clone(), only_for: Some(user.into()), wait: 2_000 };
+    world.send("a", wait("ann"));
+    assert_eq!(world.disk.reads.get(), reads);
     assert_eq!((seq_of(&mut world, "key"), world.disk.scans.get()), (event.seq, before));
+    assert_eq!(code_of(world.call("a", wait("bob"))), ErrorCode::NotFound);
 }
 
 #[test]

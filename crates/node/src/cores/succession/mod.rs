@@ -125,6 +125,7 @@ impl Succession {
         self.led.insert(group, Led { leadership, load: 0, moving: None, winding_down: None });
         self.coming.entry(group).and_modify(|(_, until)| *until = now + MEASURED_AFTER);
         self.health.on_takeover();
+        self.warming.call_off(group);
         self.arrives_until = now + ARRIVAL;
     }
 
@@ -204,17 +205,11 @@ impl Succession {
         }
     }
 
-    fn begin_move(&mut self, shard: ShardId, to: NodeId, is_own: bool, ready_at: Millis) {
+    fn begin_move(&mut self, shard: ShardId, to: NodeId, is_own: bool, ready_at: Millis, deadline: Millis) {
         let led = self.led.get_mut(&shard).expect("only a led shard moves");
         led.winding_down = None;
-        led.moving = Some(Move {
-            to,
-            is_own,
-            ready_at,
-            deadline: ready_at,
-            lanes_to_hear: self.lanes,
-            spaces: Vec::new(),
-        });
+        led.moving =
+            Some(Move { to, is_own, ready_at, deadline, lanes_to_hear: self.lanes, spaces: Vec::new() });
         self.surveys.push(Session { group: shard, leadership: led.leadership });
     }
 
@@ -234,7 +229,7 @@ impl Succession {
             Some(moving) if moving.is_own => false,
             Some(moving) if moving.to == to => now >= led.moves_at(),
             _ => {
-                self.begin_move(group, to, false, now + WARMING_FOR_AN_ORDER);
+                self.begin_move(group, to, false, now + WARMING_FOR_AN_ORDER, now + WARMING_FOR_AN_ORDER);
                 false
             }
         }
@@ -289,6 +284,7 @@ impl Succession {
     /// Gives the transfers that are due. One that is refused comes again.
     pub fn tick(&mut self, now: Millis, successors: Successors<'_>) -> Vec<(ShardId, NodeId)> {
         self.coming.retain(|_, (_, until)| now < *until);
+        self.warming.is_behind = self.health.is_behind();
         for (node, _) in self.heard_at.extract_if(.., |_, at| now >= *at + ROOM_LASTS) {
             self.rooms.remove(&node);
         }
@@ -338,8 +334,13 @@ impl Succession {
         }
         let has_heard_all = others.iter().all(|node| self.rooms.contains_key(node));
         if has_heard_all || now >= since + ASK_EVERY {
-            for (shard, to) in choose(self.room(), shards, &mut self.rooms) {
-                self.begin_move(shard, to, true, since + WARMING_BEFORE_A_STOP);
+            let moves = choose(self.room(), shards, &mut self.rooms);
+            for (index, &(shard, to)) in moves.iter().enumerate() {
+                // A successor that is not ready in time gets its shards evenly spaced, and not all at the deadline.
+                let count =
+                    |moves: &[(ShardId, NodeId)]| moves.iter().filter(|it| it.1 == to).count() as Millis;
+                let ready_at = since + WARMING_BEFORE_A_STOP * count(&moves[..=index]) / count(&moves);
+                self.begin_move(shard, to, true, ready_at, since + WARMING_BEFORE_A_STOP);
             }
         }
     }

@@ -122,3 +122,35 @@ fn an_idle_lanes_pause_ends_only_once_no_other_lane_is_waited_for() {
         assert_eq!(node.due_moves.drain(..).count(), usize::from(now == WINDING_DOWN), "{now}");
     }
 }
+
+#[test]
+fn a_successor_that_is_never_ready_gets_a_stopping_nodes_shards_evenly_spaced() {
+    let mut trio = Trio { is_disk_stuck: true, ..Trio::new() };
+    (6..12).for_each(|shard| trio.lead(shard, 0));
+    trio.nodes[0].begin_stopping(trio.now);
+    assert_eq!([1_500, 1_250, 1_250, 1_250].map(|length| trio.run(length)[0]), [6, 4, 2, 0]);
+}
+
+#[test]
+fn a_successor_takes_its_next_shard_once_it_has_caught_up_with_the_last_but_does_not_wait_for_ever() {
+    let second_is_ready_after = |behind_for: Millis| {
+        let (mut node, leadership) = (Succession::new(1), Leadership::draw(&[1]));
+        let space = Name::new("a").unwrap();
+        let spaces = vec![WorkingSet { space, activity: 1, usual: 0, codes: vec![], docs: vec![] }; 100];
+        (1..=2).for_each(|shard| node.warming.add(NodeId(1), shard, leadership, spaces.clone()));
+        let is_ready = |&now: &Millis| {
+            let delay = if now < behind_for { 100 } else { 0 };
+            node.health.observe(now, delay, &[]);
+            node.tick(now, &|_| Vec::new());
+            while let Some(Warmup { shard, .. }) = node.warming.next(now, 1) {
+                node.warming.on_done(shard);
+            }
+            node.take_outgoing(now)
+                .filter(|it| matches!(it.1, SuccessionMessage::Prepared { shard: 2, .. }))
+                .count()
+                > 0
+        };
+        (0..9_000).step_by(STEP as usize).find(is_ready)
+    };
+    assert_eq!([0, 350, 9_000].map(second_is_ready_after), [Some(400), Some(900), Some(1_600)]);
+}

@@ -9,9 +9,11 @@ use tidewell_model::{Leadership, Millis, NodeId, ShardId, mark};
 
 /// A snapshot keeps write buffers in memory, so each serves only so many.
 const SPACES_PER_WARMUP: usize = 8;
-/// After a takeover, a lane has no time to spare for about this long for each of its busy spaces.
-const OPENING_PER_SPACE: Millis = 2;
+/// After a takeover, the next waits at least this long for each of a lane's busy spaces, which open as their events come.
+const OPENING_PER_SPACE: Millis = 4;
 const LONGEST_OPENING: Millis = 1_200;
+/// While the node's queues still wait, it waits up to so many times as long.
+const PATIENCE: Millis = 4;
 
 /// Work for a thread that may wait for the disk. Its end must be reported, with its shard.
 #[derive(Debug)]
@@ -47,6 +49,9 @@ pub struct Warming {
     requests: Vec<Request>,
     under_way: BTreeMap<ShardId, usize>,
     opens_until: Millis,
+    catches_up_until: Millis,
+    /// Work waits in the node's queues.
+    pub is_behind: bool,
 }
 
 impl Warming {
@@ -59,8 +64,12 @@ impl Warming {
         self.requests.retain(|it| it.shard != shard);
     }
 
+    fn has_digested(&self, now: Millis) -> bool {
+        now >= if self.is_behind { self.catches_up_until } else { self.opens_until }
+    }
+
     pub fn next(&mut self, now: Millis, threads: usize) -> Option<Warmup> {
-        let has_thread = self.under_way.values().sum::<usize>() < threads && now >= self.opens_until;
+        let has_thread = self.under_way.values().sum::<usize>() < threads && self.has_digested(now);
         let Request { shard, spaces, .. } =
             self.requests.first_mut().filter(|it| has_thread && !it.spaces.is_empty())?;
         *self.under_way.entry(*shard).or_default() += 1;
@@ -78,9 +87,10 @@ impl Warming {
 
     pub fn take_finished(&mut self, now: Millis, lanes: usize) -> Option<(NodeId, ShardId, Leadership)> {
         let is_warm = |it: &&Request| it.spaces.is_empty() && !self.under_way.contains_key(&it.shard);
-        self.requests.first().filter(is_warm).filter(|_| now >= self.opens_until)?;
+        self.requests.first().filter(is_warm).filter(|_| self.has_digested(now))?;
         let Request { leader, shard, leadership, count, .. } = self.requests.remove(0);
-        self.opens_until = now + LONGEST_OPENING.min(OPENING_PER_SPACE * (count / lanes) as Millis);
+        let opening = LONGEST_OPENING.min(OPENING_PER_SPACE * (count / lanes) as Millis);
+        (self.opens_until, self.catches_up_until) = (now + opening, now + PATIENCE * opening);
         Some((leader, shard, leadership))
     }
 }
