@@ -33,7 +33,7 @@ use super::tick::Cadence;
 const READINGS_INTERVAL: Millis = 200;
 /// After this, what an ended session remembered is freed, a few spaces at each tick.
 const KEEPS_HEIRLOOMS_FOR: Millis = 2_000;
-const SPACES_FORGOTTEN_PER_TICK: usize = 16;
+const SPACES_FORGOTTEN_PER_TICK: usize = 64;
 const REOPEN_AFTER: Millis = 3_000;
 /// A shard that is still here this long after its move was due makes requests again.
 const PAUSE_FOR_A_MOVE: Millis = 1_000;

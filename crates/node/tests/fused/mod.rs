@@ -278,7 +278,10 @@ fn a_split_ends_no_lease_and_the_posts_that_meet_it_wait_and_then_load_nothing()
     store.post_now(&spaces.each_ref().map(|space| (space, "warm", 9_000)));
     store.pass(200);
     store.sent.retain(|(to, _)| *to == GATEWAY);
-    let outcomes = Vec::from_iter(store.outcomes().into_iter().map(|it| it.unwrap().0));
+    let outcome = |reply| {
+        if let Ok(Response::Event(status)) = reply { status.finished.unwrap().0 } else { panic!("{reply:?}") }
+    };
+    let outcomes = Vec::from_iter(store.replies().into_iter().map(outcome));
     assert_eq!((outcomes, store.loads.len()), (vec![Ok(Json::of(&2)); 6], 0));
     assert_eq!((epochs(&mut store), store.host.readings().shards.len()), (before, 2));
 }
