@@ -52,6 +52,31 @@ cut off at one of four steps. In an eighth it is cut off beforehand, and in anot
 
 Of the first 250 seeds, 244 had an upper half that kept its leadership, 117 an election between the last proposals and the split, 98 a late lane, and 24 an upper half that had had another leader. None failed.
 
+Three faults were planted, one at a time:
+
+| Fault | Caught by |
+|---|---|
+| The term is not compared. | The audit of messages, after about 30 seeds: a seq was given twice. |
+| A session with a late lane counts as complete. | The first seed: its layers committed out of order. |
+| The upper half ignores an earlier leader. | **Nothing, in 200 seeds,** since harm needs the node to lead that half again while its caches last. The audit now watches who served a half first, and catches it in the first seed. |
+
+## What it gained
+
+Three nodes of one core carry `bench tidewell --scale 0.25 --doc-scale 0.05 --client shared`. Each in turn splits both its shards, about 770 spaces, by an order from a temporary hook. a35585d0 has no such hook, so
+the comparison is the same build with the keeping switched off, which also does not warm the halves. The figures are the longest wait in ms, within about 3 s of each split.
+
+| Events a second | Without keeping | With it | Before any split |
+|---|---|---|---|
+| 4,000 | | 33, 156*, 43 | 39 |
+| 5,000 | 161, 125, 1,849 | 67, 52, 107; and 264*, 270*, 437* | 41; 88; 1,001* |
+| 5,000, with calls turned away in the gap | | 86, 46, 393 | 66 |
+| 7,000 | 108, 2,051, 1,655 | 82, 114, 55 | 36; 2,224 |
+
+A star marks a time when the shared disk's syncs were slow. Without keeping, every space was leased and opened again. With it, none was in 11 of 15 splits. In the other four a quarter or half of a node's spaces was.
+The planner of that build moved shards to even out their numbers, which the logs showed for the run at 7,000 and were not kept to show for the others.
+
+The lower half serves again after 5 to 11 ms, and the upper after 12 to 27. So a split is within its target of 100 ms about as often as a second without one was, on that host.
+
 ## What did not work
 
 The upper half needs an election, and its other copies may be born a moment after this one. So the first version asked for votes at every tick for 100 ms. On real nodes the gap was 12 to 27 ms with or without that,
