@@ -530,6 +530,17 @@ fn a_late_raft_thread_holds_back_a_flood_but_not_a_few_calls() {
 }
 
 #[test]
+fn usual_calls_do_not_wait_for_a_raft_thread_that_is_late_for_a_while() {
+    let (mut lane, mut keys) = (Lane::new(300), 0u64..);
+    while lane.now < 18_000 {
+        lane.admission.on_log_delay(if lane.now < 15_000 { 0 } else { 60 });
+        keys.by_ref().take(70).for_each(|key| lane.post(1 + key as usize % 300, key));
+        lane.step(100.0);
+    }
+    assert_eq!((refusals(&lane.seconds), together(&lane.seconds[15..18]).p99()), (0, 0));
+}
+
+#[test]
 fn a_surge_that_pauses_for_a_second_is_not_taken_for_a_new_burst() {
     let seconds = Lane::new(300).play(|now| if (10_000..11_500).contains(&now) { 50 } else { 200 }, |_| 100);
     assert_held(&seconds[12..20], 100, 300);

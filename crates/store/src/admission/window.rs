@@ -30,7 +30,7 @@ const INTERVAL: Millis = 10;
 const TARGET: f32 = 6.0;
 /// No event counts for more.
 const LONGEST_WAIT: Millis = 400;
-/// With a longer wait for the Raft thread there is no room at all.
+/// With a longer wait for the Raft thread there is no room for excess.
 const LONG_LOG_DELAY: f32 = 40.0;
 /// What is left of a wait after an interval without news.
 const FADING: f32 = 0.9;
@@ -127,7 +127,9 @@ impl Window {
             Class::Excess => 0,
         };
         let (size, in_use) = (self.size.max(LEAST_IN_A_SURGE) + more, self.in_use());
-        !self.is_late() && in_use.cost.min(2 * in_use.spaces * (held.cost + cost)) < size
+        // The log's delay includes the lane's own rounds, so one long round would stop all work for the next.
+        let is_late = if class == Class::Usual { self.is_behind() } else { self.is_late() };
+        !is_late && in_use.cost.min(2 * in_use.spaces * (held.cost + cost)) < size
             || class == Class::Usual && self.freed > 0.0
     }
 
