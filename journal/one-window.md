@@ -48,11 +48,70 @@ The queue has the two classes of mClock. Usual calls go by age, and a space with
 | On real nodes just over their peak, the p99 swung between 100 and 600 ms. | Refusals ended, and the queue got its 2 s of patience anew. | As in CoDel, they resume at once within 2 s. |
 | In a surge's first two seconds, steady tenants got half of their rate, and waited 1.1 s. | Our reading, not traced: the fair queue prefers spaces that have had nothing, which are cold, and each was charged a fortieth of what it costs. | A space's first event counts for 2 ms more. Charging that to its turn too delayed a cold neighbour, so it counts only for room. |
 | 150 ms from the executor, the model's p99 crept from 230 to 350 ms. | Equal turns and equal service never even out backlogs that chance has made unequal. | In a surge, a space that holds more than the mean pays double for a turn: under 250 ms. |
+| A test on a starved host got 429 for two minutes at 30 events a second. | By reading: a late Raft thread closed the window at any load, and each refusal prolonged the surge. The model then did the same. | That delay counts only above about 256 calls a second. |
+| One real surge halved the steady tenants' rate for two seconds, and then refused 4,664 of their requests. | Not traced, and five further onsets did not show it. The Raft thread's delay includes the lane's own round, and it closed the window for usual calls too. The model then refuses 16,005. | It holds back only excess. |
 | Earlier runs refused a quarter of `cold`'s burst. | By reading, a few dear waves raised the estimate of its backlog above 10 s of work. The model does the same. | The estimate is the mean since its waits became long, and the bound is 15 s. |
 
 Two tries did nothing for the refusals that outlast a flood 300 ms from its executor: longer waits in proportion to the round trip, and sparing a queue that had been empty within one. In the model, 31 calls of 18,000 are still refused in the second and third second.
 
-**It is hardly less code.** Two loops are gone, but the folder has 80 constants against 88, and about 140 more lines. Time for background work and the limit for a single space are as they were, and have 26 of those constants.
+**It is hardly less code.** Two loops are gone, but the folder has about 80 constants against 88, and about 170 more lines. Time for background work and the limit for a single space are as they were, and have 26 of those constants.
 
 ## Figures
 
+All are of development builds with a35585d0's generator, on four cores of a shared VM whose load average was 80 to 570. The same core finished 3,200 to 6,900 events a second from one run to the next, so trust only large differences.
+Runs took turns, and every answer was right. "New" predates the two changes for a late Raft thread, and except in the first table it also has that day's other changes, such as eight shards a store.
+
+### Finishing alone
+
+This is a35585d0 with only whole visits and owed stints, on three nodes of one core, `tidewell --scale 0.1 --doc-scale 0.05 --client shared`.
+
+| | a35585d0 | With it |
+|---|---|---|
+| 4,000/s for 6 s, planner blind: p99, ms | 22, 801, 386 | 28, 19, 17 |
+| Lanes' CPU there, µs an event | 228, 253, 258 | 203, 215, 203 |
+| 6,000/s with one handover: p99, ms | 2,157 | 115 |
+| 12,000/s: completed; p99 of the accepted | 7,853; 2,982 | 8,633; 2,988 |
+
+So it ends the stalls, and does nothing for an overload's waits.
+
+### With the window
+
+| `--fault overload` | a35585d0 | New |
+|---|---|---|
+| Three nodes, 6,000 and then 12,000/s: completed | 7,918, 8,930, 8,926 | 10,289, 10,502, 8,572 |
+| p99 of the accepted, ms | 5,157, 2,130, 3,226 | 920, 300, 265 |
+| One node, 5,500 and then 11,000/s: completed | 4,744, 4,744, 3,214 | 4,463, 6,932, 5,667 |
+| Of the first stage's rate | 101, 115, 98% | 91, 127, 109% |
+| p99 of the accepted, ms | 466, 104, 3,584 | 87, 116, 99 |
+
+One generator's core could not offer three nodes twice their peak. 12,000 is only a little over it, so the queue takes seconds to become long, and that onset falls within the 8 s that were measured. **Those runs miss the 250 ms.**
+
+| `--fault surge`, one node, 3,300/s, 20 s | a35585d0 | New |
+|---|---|---|
+| Of the assumed peak | 85, 112, 97% | 113, 103, 97% |
+| p99 of the accepted, ms | 731, 255, 214 | 245, 239, **818** |
+| Steady requests refused | 55, 1, 10 | 0, 0, **4,664** |
+| Two more pairs, while other work took up to a third of the core: steady refused | 29,392, 21,593 | 30,314, 1,749 |
+| p99 of the accepted there | 4,981, 4,645 | 2,010, 406 |
+
+Before the opening of a space was counted, three-node runs with a late generator refused 7 to 1,510 steady requests, with a p99 of 409 to 2,002. They were not repeated.
+
+| `cold --others 10`, one node of two cores, three bursts | a35585d0 | New |
+|---|---|---|
+| Refused, of 8,000 | 608, 558, 0 | 0, 0, 0 |
+| All answered after, s | 5.3, 8.0, 8.9 | 4.1, 4.1, 3.9 |
+| The others' p99, from 7 to 10 ms | 33, 67, 48 | 52, 25, 34 |
+
+**The 3 s and the doubling are missed.** One space runs on one lane, so admission cannot shorten its drain.
+
+| Planted fault | Outcome |
+|---|---|
+| A late round only accepts, and runs one stint | Each of three seeds of `--late-lanes` fails, as does the direct test. |
+
+## What is left
+
+- The first seconds of an overload are slow, since a burst looks the same. In the model, twice the peak from all tenants gives a p99 of over 2 s in the third and fourth second, and then 90 ms.
+- Overdue calls are accepted without room. If the lane slows fivefold, accepted events in the model wait up to a second until refusals have drained them.
+- With a separate executor, a quiet neighbour of 30 floods still waits 20 ms in the model. On a lane with its own it waits 10.
+- Giving way to another lane is tested only in the model and the simulator.
+- Rounds by the tick against sealing at once was not built.
