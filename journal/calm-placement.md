@@ -78,3 +78,16 @@ The slow node took shards back to relieve the others, so a store that has been r
 - **A handover in an idle group could wait 30 s.** The group had gone quiet before its leader heard that the successor was fit. A refused transfer now wakes it.
 - **Leaders were evened out while copies still moved,** which handed shards over that were about to leave. They now wait for the copies.
 - **A new team that was relieved while it filled** stayed at 18 copies against 30, since that is over 70% of the mean. It now goes on later.
+
+## The simulator's checks
+
+`tidewell-lab sim --calm` passed 32 seeds. With relief from 63% busy put back, seed 0 fails, since a store with a neighbour never lets the cluster settle. With shedding at the first report of a full disk, seed 2 fails.
+A respite of 15 s, like the old probation, does not fail seed 1: a simulated starved store stays slow even when it leads nothing, so it is never given a shard back.
+
+## Not solved
+
+- **Three very slow founders can drown in their own 25 groups.** With all work eight times as dear, and 27 nodes joining at once, one start in eight had not settled after 300 s, and the others took 64 to 241 s. In such starts no shard was ever
+  ordered to move: the founders were saturated, and stepped down about a hundred times for want of a quorum. Letting a slow store take part in only one change at a time was tried, and three starts of eight then failed, so it was dropped.
+  Founding with two shards a store, and splitting the empty shards once the founders are calm, is the next thing to try.
+- The slow fleet under five times its load was not run to its end.
+- Until a cluster is finalized, a taker's room is priced by its own busy time alone, and stalling stores are not known.
