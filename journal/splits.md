@@ -71,9 +71,10 @@ the comparison is the same build with the keeping switched off, which also does 
 | 5,000 | 161, 125, 1,849 | 67, 52, 107; and 264*, 270*, 437* | 41; 88; 1,001* |
 | 5,000, with calls turned away in the gap | | 86, 46, 393 | 66 |
 | 7,000 | 108, 2,051, 1,655 | 82, 114, 55 | 36; 2,224 |
+| 7,000, with calls turned away, and the planner moving shards throughout | | 68, 156, 168 | 377 |
 
-A star marks a time when the shared disk's syncs were slow. Without keeping, every space was leased and opened again. With it, none was in 11 of 15 splits. In the other four a quarter or half of a node's spaces was.
-The planner of that build moved shards to even out their numbers, which the logs showed for the run at 7,000 and were not kept to show for the others.
+A star marks a time when the shared disk's syncs were slow. Without keeping, every space was leased and opened again. With it, none was in 11 of 18 splits. In the other seven a quarter or half of a node's spaces was.
+The planner of that build moved shards to even out their numbers, which the logs showed for the runs at 7,000 and were not kept to show for the others.
 
 The lower half serves again after 5 to 11 ms, and the upper after 12 to 27. So a split is within its target of 100 ms about as often as a second without one was, on that host.
 

@@ -266,10 +266,12 @@ fn a_split_ends_no_lease_and_the_posts_that_meet_it_wait_and_then_load_nothing()
     let (mut store, mut spaces) = store_and_spaces::<6>();
     spaces.sort_by_key(Name::space_hash);
     let epochs = |store: &mut Store| {
-        spaces.each_ref().map(|space| match store.call(space, Request::Status) {
-            Ok(Response::Status(status)) => (status.executor.unwrap(), status.epoch),
-            other => panic!("{other:?}"),
-        })
+        spaces.iter().for_each(|space| store.send(space, Request::Status));
+        let lease = |reply| match reply {
+            Ok(Response::Status(status)) => Some((status.executor.unwrap(), status.epoch)),
+            _ => None,
+        };
+        <[_; 6]>::try_from(Vec::from_iter(store.run().into_iter().filter_map(lease))).unwrap()
     };
     let before = epochs(&mut store);
     store.sync_time = 20;
