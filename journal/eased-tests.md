@@ -64,3 +64,11 @@ Swapping voters by joint consensus made `losses_in_several_teams_…` copy 54 fo
 | `bring_back_an_only_voter` | Any advice | The one right command, whose plan must let the shards go on | Each advice names the other command. Both cases fail. |
 
 The simulator still plays the operator after a restore, in three cases for which [the manual](../docs/snapshots.md) has a step. A large backlog still gets [five minutes](simulator-rules.md#backlogs), at a fitted pace: the manual promises no pace.
+
+## Copies in 0.6.0
+
+| Test | Before | Now, and why |
+|---|---|---|
+| `the_log_stays_bounded_even_with_a_member_down` | Under 150 entries throughout | Under 400 for 42 s, and under 150 for the next 50. The log is now [kept for 32 flushes](waiting-for-oneself.md) while the member may come back, which is 384 entries there. |
+| `a_busy_store_takes_a_new_copy_at_half_the_speed_…` | The pace by the Raft thread's busy share | That rule is gone. `a_new_copy_gives_way_to_events_at_either_end_…` tests its successor. |
+| `writers_are_slowed_for_a_copy_that_could_never_catch_up_…` | Its second half wrote ever more rarely while it waited for the brake | It writes at every step, as its first half does. With the rarer writes the brake no longer came on. |

@@ -193,7 +193,7 @@ fn the_log_stays_bounded_even_with_a_member_down() {
         };
         (0..steps).map(entries_after).max().unwrap()
     });
-    assert!(cluster.history.released > 8_500 && longest[0] < 600 && longest[1] < 150, "{longest:?} entries");
+    assert!(cluster.history.released > 8_500 && longest[0] < 400 && longest[1] < 150, "{longest:?} entries");
     cluster.start(2);
     cluster.check();
 }

@@ -1,0 +1,70 @@
+# Copies as files
+
+## The problem
+
+Moving 2.6 GB to a fourth node had cost a35585d0 84 CPU-seconds, and five bytes written for each. The receiver indexed every row in a write buffer, wrote it uncompressed, read it back, and compacted it through each level.
+Its pace went by the Raft thread's busy share alone, and never fell below 32 MiB/s. The source's was fixed.
+
+## The options
+
+| Option | |
+|---|---|
+| Send the source's own files | Not built. They hold several shards, and the newer rows are in files that span all keys. |
+| The source writes files, and sends those | Not built. It would halve the bytes on the link. But it puts the dearest step on the busy end, needs new messages and so two protocols until `finalize`, and has the receiver trust a file that it has not parsed. Its sizes would also mix tenants' data, which [no message may](bugs/compression-leaked-across-spaces.md). |
+| **Rows travel as before, and become files as they arrive** | **Built.** No message or stored format changes, so it works beside 0.5.0 from the first day. |
+
+The price is the link: it carries the rows uncompressed.
+
+## Getting them to the last level
+
+RocksDB adds a file to the last level only if four things hold. Otherwise it goes to the first, and is rewritten at each level.
+
+| Obstacle | Remedy |
+|---|---|
+| The tombstone that clears the range | Write-back leaves it out if the range has no row. If it has, that range is compacted first. |
+| A file of the last level with keys on both sides of the range, which is the rule | It is cut there. The C interface cuts only by a fixed prefix, and two bytes would make up to 256 files of each small table. So 70 lines of C++ cut at given keys. |
+| A running compaction of the first level, which spans all keys | No new one begins until the files are in, and the running one stops resting. |
+| A file that is hidden from older snapshots is rewritten once those have gone | The files are hidden only if a snapshot from before the clearing is still open. |
+
+A table with less than half a file is not worth a cut, and goes wherever it fits.
+
+**The first version imported every table, and flushed three times.** With 24 small shards that put about seven files a copy into the first level, whose sixteenth starts a compaction of the whole next one. So each table's first 32 MiB are now written like other rows, and a small shard takes the old path. The cause was inferred from the threads' CPU time and the code.
+
+## Why it is safe
+
+The rows arrive under a record that calls the copy partial, after the clearing is durable, and before the record that calls it whole. Any other record of the group calls the import off, and write-back waits for one that is being added.
+The list of periods is durable before any row of a new period, or a later clearing would miss those. A failed import is followed by a snapshot that is written row by row, as are all on a store with a bad file.
+
+The engine in memory imports too, so every storm and seed runs this protocol, and the storms fail a quarter of imports half-way. `own_waits.rs` crashes either end, splits and removes at each of 40 moments. `disk_import.rs` covers the real engine.
+
+## The cost
+
+Three nodes of one core hold 1.5 million documents, and a fourth joins at rest. About 1.2 GB of rows move. The new code is a test build, which needs about 1.6 times the CPU of a release build for events.
+
+| | CPU-seconds, all nodes | Of the receiver | MB written, all nodes | By the receiver |
+|---|---|---|---|---|
+| a35585d0, two runs | 46, 43 | 7.1, 9.9 | 7,938, 7,763 | 1,347, 2,525 |
+| The first version, one run | 30 | 5.3 | 4,648 | 549 |
+
+Each total includes 6 to 8 s of idling. **The targets are missed:** that is about 50 CPU-seconds for 2.6 GB against 20, and four bytes written for each against 1.5. The receiver alone writes its state once. The final version has no figure: its run, with 24 shards, had not ended after 75 s.
+
+**The floor.** Each byte is read and decompressed, encrypted, decrypted, checksummed at both ends, and compressed into a block. At 1 to 2 GB/s for the first and the last, and about 1 GB/s for each end of a socket, that is 3 to 4 CPU-seconds a gigabyte, or 8 to 10 for 2.6 GB.
+
+**What is left** is the sources' compaction of the range that they drop. It takes the first two levels along, which are uncompressed, and at this size hold nearly all of the state. That work was owed anyway, but is done early.
+Unlinking the files within a dropped range was rejected: one of them may hold the tombstone that hides rows in a file which stays.
+
+## The pace
+
+One budget covers what a node sends and takes in. It falls to a sixteenth within a second while the lanes or the Raft thread wait 25 ms, and rises again within four.
+
+One of four nodes of one core is killed under load. Each line is one run, on a crowded machine and a shared disk. The builds differ, so the rates do.
+
+| | Events a second | Busy before the repair | Refused in it | Its seconds over 50 ms | Longest wait, ms | Three copies after |
+|---|---|---|---|---|---|---|
+| a35585d0 | 4,000 | 40% | 0 | 4 of 12 | 294 | 21 s |
+| a35585d0 | 7,000 | 54% | 0 | 6 of 19 | 501 | 27 s |
+| The first version | 4,400 | 81% | 0 | 18 of 31 | 980 | 40 s |
+| The same | 7,000 | 83%, and already overloaded | 7,479 | 32 of 41 | 5,382 | Not within the run |
+| The same, with the new planner and 24 shards | 4,000 | 74% | 0 | 24 of 41 | 1,180 | Not within the run |
+
+**No run stayed within the limits, and these show no gain of the pace.** Some seconds at 98% busy had a p99 of 26 ms, and some at 80% had 300 to 400. Some of those came with a change of leader, and the others were not traced. A release build has yet to be compared at one rate.
