@@ -16,8 +16,11 @@ use tidewell_model::feed::Holder;
 use tidewell_model::message::{CallId, Issued};
 use tidewell_model::request::{Docs, Refusal, Request, Response, Selection};
 use tidewell_model::routing::Route;
+use tidewell_model::storage::HashRange;
 use tidewell_model::time::TICK;
-use tidewell_model::{ApiError, BootId, ErrorCode, Message, Millis, Name, NodeId, Seq, Tenant, Text};
+use tidewell_model::{
+    ApiError, BootId, ErrorCode, Message, Millis, Name, NodeId, Seq, SpaceHash, Tenant, Text,
+};
 use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
 
 use crate::roll_call::RollCall;
@@ -219,6 +222,13 @@ impl Calls {
         } else if let Some(lane) = self.lanes.get(usize::from(id.lane.wrapping_sub(FIRST_LANE))) {
             self.drive(lane, |caller, now| caller.on_reply(now, id, result));
         }
+    }
+
+    /// Stretches that cover all hashes, each of which was one shard when this node last heard.
+    pub fn known_ranges(&self) -> Vec<HashRange> {
+        let later = Vec::from_iter(self.lanes[0].caller.lock().router().first_hashes().filter(|&it| it > 0));
+        let lasts = later.iter().map(|first| first - 1).chain([SpaceHash::MAX]);
+        [0].iter().chain(&later).zip(lasts).map(|(&first, last)| HashRange { first, last }).collect()
     }
 
     pub fn forget_routes(&self) {

@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 use tidewell_model::caller::Call;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::roster::{Figures, Filter, Listed, Surveyed};
+use tidewell_model::storage::HashRange;
 use tidewell_model::wire::LaneId;
 use tidewell_model::{ApiError, ErrorCode, Millis, Name, SpaceHash};
 
@@ -18,6 +19,7 @@ use crate::auth::Claims;
 use crate::calls::{Calls, unavailable, wrong_response};
 use crate::http::{bad_request, json_reply, page_limit, parse_param, query_params};
 
+const SURVEYED_AT_ONCE: usize = 32;
 const MEASURED_AT_ONCE: usize = 64;
 /// How long the answer waits for a deletion to complete, and how often it asks.
 const DELETION_WAIT: Millis = 4_000;
@@ -88,9 +90,19 @@ fn filter_of(query: &str) -> Result<(Filter, bool), ApiError> {
     Ok((filter, parse_param("reused", reused, "`true` or `false`")?.unwrap_or(false)))
 }
 
-/// Walks the shards by what each says of its own end, so a split on the way cannot hide a space.
 pub async fn survey_all(calls: &Calls, filter: &Filter) -> Result<Vec<Listed>, ApiError> {
-    let (mut best, mut next) = (Vec::new(), Some(0));
+    let ranges = stream::iter(calls.known_ranges()).map(|range| survey_range(calls, range, filter));
+    let merge = |mut best: Vec<Listed>, more| {
+        best.extend(more);
+        filter.keep_best(&mut best);
+        std::future::ready(Ok(best))
+    };
+    ranges.buffer_unordered(SURVEYED_AT_ONCE).try_fold(Vec::new(), merge).await
+}
+
+/// Walks the shards by what each says of its own end, so a split on the way cannot hide a space.
+async fn survey_range(calls: &Calls, range: HashRange, filter: &Filter) -> Result<Vec<Listed>, ApiError> {
+    let (mut best, mut next) = (Vec::new(), Some(range.first));
     while let Some(first) = next {
         let Surveyed { spaces, layout: layout @ (last, lanes) } = survey(calls, first, filter).await?;
         best.extend(spaces);
@@ -105,7 +117,7 @@ pub async fn survey_all(calls: &Calls, filter: &Filter) -> Result<Vec<Listed>, A
             best.extend(other.spaces);
         }
         filter.keep_best(&mut best);
-        next = last.checked_add(1);
+        next = (last < range.last).then(|| last + 1);
     }
     Ok(best)
 }

@@ -350,6 +350,24 @@ async fn a_late_token_is_not_called_a_bad_one() {
     assert!(bytes.ends_with(&[&4408_u16.to_be_bytes()[..], b"no token came within 10s"].concat()));
 }
 
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_listing_waits_for_no_shard_before_it_asks_the_next() {
+    let (rig, asked) = (Rig::new(), Arc::new(Mutex::new(Vec::new())));
+    for (shard, first, last) in [(1, 0, 9), (2, 10, 19), (3, 20, HashRange::ALL.last)] {
+        let (range, replicas) = (HashRange { first, last }, vec![NodeId(1)]);
+        rig.gateway.learn(&Route { shard, range, generation: 2, replicas, term: 1, leader: Some(NodeId(1)) });
+    }
+    let noted = asked.clone();
+    *rig.node.on_message.lock() = Some(Box::new(move |message| {
+        if let Message::Survey { hash, .. } = message {
+            noted.lock().push(hash);
+        }
+    }));
+    let _client = rig.request("GET /v1/spaces", 0, "").await;
+    sleep(SECOND).await;
+    assert_eq!(*asked.lock(), [0, 10, 20]);
+}
+
 #[tokio::test]
 async fn connections_beyond_the_cap_wait_for_one_to_close() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

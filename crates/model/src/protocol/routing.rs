@@ -51,6 +51,11 @@ impl Router {
         self.by_first_hash.range(..=hash).next_back().map(|(_, known)| &known.route)
     }
 
+    /// Where the known shards begin, in order.
+    pub fn first_hashes(&self) -> impl Iterator<Item = SpaceHash> {
+        self.by_first_hash.keys().copied()
+    }
+
     /// Takes in a route, unless a newer one is known. True if it tells of a newly elected leader.
     pub fn learn(&mut self, route: &Route) -> bool {
         let Some(&first_copy) = route.replicas.first() else { return false };
