@@ -86,8 +86,8 @@ Three machines with one dead and one wrong clock refuse events, which they used 
 
 | Run | Result |
 |---|---|
-| `sim --timers`, with a new judge of `Date.now()` and no cancel left to an operator | 3,000 seeds pass, and 181000261 |
-| `sim --one-wrong-clock`, `--wrong-clocks`, and ordinary seeds | 150, 150 and over 200 pass |
+| `sim --timers`, with a new judge of `Date.now()` and no cancel left to an operator | 3,700 seeds pass, and 181000261. The last 700 ran after the two fixes below. |
+| `sim --one-wrong-clock`, `--wrong-clocks`, and ordinary seeds | 150, 150 and 300 pass |
 | Three processes, one dead, and the follower frozen for 630 of every 670 ms | No refusal and no change of leader in 20 s. The median post took 607 ms, and 611 with 0.5.0. |
 | The same among five, in spaces with referees | None either. The median was 9 ms, and 11 with 0.5.0. |
 | 0.5.0 stores open cancels, held timers and disputed events in 12 spaces, and this release takes over | No timer was early. Each undecidable cancel and each handler that read a disputed time was listed. |
