@@ -46,7 +46,9 @@ Three nodes of one core hold 1.5 million documents, and a fourth joins at rest. 
 | a35585d0, two runs | 46, 43 | 7.1, 9.9 | 7,938, 7,763 | 1,347, 2,525 |
 | The first version, one run | 30 | 5.3 | 4,648 | 549 |
 
-Each total includes 6 to 8 s of idling. **The targets are missed:** that is about 50 CPU-seconds for 2.6 GB against 20, and four bytes written for each against 1.5. The receiver alone writes its state once. The final version has no figure: its run, with 24 shards, had not ended after 75 s.
+Each total includes 6 to 8 s of idling. **The targets are missed:** that is about 50 CPU-seconds for 2.6 GB against 20, and four bytes written for each against 1.5. The receiver alone writes its state once.
+
+**With 24 shards a join costs more than before.** The final version's run at this size had not ended after 75 s. With half the data, 18 copies of about 30 MB moved in 38 s, for 46 CPU-seconds and 10.9 GB written, of which 9.2 by the sources. Hardly a row was imported. The sources' time went to compaction, presumably since each dropped copy has all of their first two levels rewritten. Compacting dropped ranges together, once the moves have paused, is the next thing to build.
 
 **The floor.** Each byte is read and decompressed, encrypted, decrypted, checksummed at both ends, and compressed into a block. At 1 to 2 GB/s for the first and the last, and about 1 GB/s for each end of a socket, that is 3 to 4 CPU-seconds a gigabyte, or 8 to 10 for 2.6 GB.
 
