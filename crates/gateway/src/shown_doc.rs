@@ -1,6 +1,8 @@
 //! A document as reads and watches show it.
 
 use std::borrow::Cow;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde::Serialize;
 use tidewell_model::load::Versioned;
@@ -12,7 +14,7 @@ const UNTOLD: &str =
     "the program has failed; a token with `operate`, or that may read the whole space, is told why";
 
 /// How much a client is told of an error of a derived value, index or query, which may quote any document.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Disclosure {
     Code,
     All,
@@ -34,6 +36,26 @@ impl Disclosure {
             }
             (Self::Code, code) => Cow::Owned(EventError::new(code, UNTOLD)),
         }
+    }
+}
+
+/// That of a connection's latest token, which its watches share.
+#[derive(Clone, Default)]
+pub struct LatestDisclosure(Arc<AtomicBool>);
+
+impl LatestDisclosure {
+    pub fn to(claims: &Claims) -> Self {
+        let new = Self::default();
+        new.follow(claims);
+        new
+    }
+
+    pub fn follow(&self, claims: &Claims) {
+        self.0.store(Disclosure::to(claims) == Disclosure::All, Ordering::Relaxed);
+    }
+
+    pub fn get(&self) -> Disclosure {
+        if self.0.load(Ordering::Relaxed) { Disclosure::All } else { Disclosure::Code }
     }
 }
 

@@ -143,6 +143,15 @@ async fn an_error_quotes_no_document_to_a_token_that_may_not_read_them_all() {
             socket.send(&json!({ "id": id, "watch": watch })).await.unwrap();
             shown.push(format!("{:?}", socket.receive().await.unwrap().docs[0]));
         }
+        if is_told {
+            let narrower = space.token(&["--space", &space.name, "--user", "ada", "--can", "query,read:@p/"]);
+            socket.send(&json!({ "id": 0, "token": narrower })).await.unwrap();
+            assert_eq!(socket.receive().await.unwrap().status, Some(200));
+            space.put("issues/severance", json!({ "team": "hr", "cost": "95000 EUR net" }));
+            let update = format!("{:?}", socket.receive().await.unwrap().docs[0]);
+            assert!(update.contains("handler_threw") && !update.contains("95000"), "{update}");
+            space.put("issues/severance", json!({ "team": "hr", "cost": "95000 EUR" }));
+        }
         for text in shown {
             assert!(
                 text.contains("handler_threw") && text.contains("95000 EUR") == is_told,

@@ -16,7 +16,7 @@ use crate::Gateway;
 use crate::auth::Claims;
 use crate::http::{Head, Source, Upload, error_reply, parse_param, query_pairs, query_params, reply_of};
 use crate::live::{Framing, HEARTBEAT, Watcher, require_rights, targets};
-use crate::shown_doc::Disclosure;
+use crate::shown_doc::LatestDisclosure;
 use crate::socket::{MESSAGE_BYTES, one_way};
 
 /// Enough for as many of the longest ids as a watch may have, with every byte escaped.
@@ -42,7 +42,7 @@ pub async fn serve(
     let targets = targets(ids, prefixes)?;
     require_rights(&claims, &space, &targets)?;
     let watch = Watch {
-        watcher: Watcher::new(gateway, space.clone(), targets, issued, Disclosure::to(&claims))?,
+        watcher: Watcher::new(gateway, space.clone(), targets, issued, LatestDisclosure::to(&claims))?,
         gateway: gateway.clone(),
         claims,
     };

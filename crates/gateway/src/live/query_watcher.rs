@@ -14,7 +14,7 @@ use super::subscriber::RETRY_PAUSE;
 use super::watcher::{Framing, ROOM_RETRY, hold_rendered};
 use super::{PATIENCE, Reach, explain, out_of_touch};
 use crate::Gateway;
-use crate::shown_doc::Disclosure;
+use crate::shown_doc::LatestDisclosure;
 
 pub struct QueryWatcher {
     gateway: Arc<Gateway>,
@@ -23,7 +23,7 @@ pub struct QueryWatcher {
     issued: Option<Issued>,
     /// Known once the store has admitted the watcher.
     tenant: Option<Tenant>,
-    disclosure: Disclosure,
+    disclosure: LatestDisclosure,
 }
 
 impl QueryWatcher {
@@ -32,7 +32,7 @@ impl QueryWatcher {
         space: Name,
         call: QueryCall,
         issued: Option<Issued>,
-        disclosure: Disclosure,
+        disclosure: LatestDisclosure,
     ) -> Result<Self, ApiError> {
         let id = gateway.watches.queries().lock().add(&space, call)?;
         Ok(Self { gateway: gateway.clone(), id, space, issued, tenant: None, disclosure })
@@ -58,7 +58,8 @@ impl QueryWatcher {
                     return Err(Box::pin(explain(&self.gateway.calls, &self.space, self.issued, error)).await);
                 }
             };
-            match hold_rendered(&self.gateway, &self.space, tenant, &update, (framing, self.disclosure)) {
+            match hold_rendered(&self.gateway, &self.space, tenant, &update, (framing, self.disclosure.get()))
+            {
                 Err(_) if !patience.is_zero() => patience = patience.saturating_sub(ROOM_RETRY),
                 held => return held.inspect(|_| queries.lock().on_told(self.id, update.seq, digest)),
             }

@@ -15,7 +15,7 @@ use super::hub::TopicId;
 use super::topic::{ReaderId, Update};
 use super::{PATIENCE, Reach, explain};
 use crate::Gateway;
-use crate::shown_doc::Disclosure;
+use crate::shown_doc::{Disclosure, LatestDisclosure};
 
 /// How long a stream or a WebSocket stays silent at most, so that both ends and any proxy know that it lives.
 pub const HEARTBEAT: Duration = Duration::from_secs(3);
@@ -36,7 +36,7 @@ pub struct Watcher {
     issued: Option<Issued>,
     topic: TopicId,
     reader: ReaderId,
-    disclosure: Disclosure,
+    disclosure: LatestDisclosure,
 }
 
 impl Watcher {
@@ -46,7 +46,7 @@ impl Watcher {
         space: Name,
         targets: Arc<[Target]>,
         issued: Option<Issued>,
-        disclosure: Disclosure,
+        disclosure: LatestDisclosure,
     ) -> Result<Self, ApiError> {
         let (topic, reader) = gateway.watches.0.lock().join(&space, (issued.map(Issued::tenant), targets))?;
         Ok(Self { gateway: gateway.clone(), space, issued, topic, reader, disclosure })
@@ -78,7 +78,8 @@ impl Watcher {
                     return Err(Box::pin(explain(&self.gateway.calls, &self.space, self.issued, error)).await);
                 }
             };
-            match hold_rendered(&self.gateway, &self.space, tenant, &update, (framing, self.disclosure)) {
+            match hold_rendered(&self.gateway, &self.space, tenant, &update, (framing, self.disclosure.get()))
+            {
                 Err(_) if !patience.is_zero() => patience = patience.saturating_sub(ROOM_RETRY),
                 held => return held,
             }

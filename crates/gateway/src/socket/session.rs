@@ -21,7 +21,7 @@ use crate::api::queries::require_query;
 use crate::auth::{Claims, unauthorized};
 use crate::http::{Head, bad_request, json_reply};
 use crate::live::{Framing, QueryWatcher, Reach, Watcher, require_rights};
-use crate::shown_doc::Disclosure;
+use crate::shown_doc::LatestDisclosure;
 use crate::{Gateway, api};
 
 const MAX_REQUESTS: usize = 1_024;
@@ -83,7 +83,6 @@ enum Subject {
 }
 
 struct Watched {
-    disclosure: Disclosure,
     space: Name,
     subject: Subject,
     /// `None` while only the admin has had it, and has named no tenant.
@@ -105,12 +104,6 @@ impl Watched {
                 require_query(claims, &call.program, &call.name)?;
             }
         }
-        if Disclosure::to(claims) < self.disclosure {
-            return Err(ApiError::new(
-                ErrorCode::Forbidden,
-                "the token may not see this watch's errors: watch again",
-            ));
-        }
         self.unchecked = claims.issued();
         match self.unchecked.map(Issued::tenant) {
             Some(named) if *self.tenant.get_or_insert(named) != named => Err(unauthorized(format!(
@@ -129,6 +122,7 @@ enum Source {
 pub struct Session<'a> {
     gateway: &'a Arc<Gateway>,
     token: Option<Arc<Claims>>,
+    disclosure: LatestDisclosure,
     requests: Running<'a, Bytes, Paid>,
     allowance: Allowance<'a>,
     watches: Running<'a, (Source, Result<Bytes, ApiError>), (Watched, Reach)>,
@@ -151,6 +145,7 @@ impl<'a> Session<'a> {
         Self {
             gateway,
             token: None,
+            disclosure: LatestDisclosure::default(),
             requests,
             allowance: Allowance::new(&gateway.memory),
             watches,
@@ -251,6 +246,7 @@ impl<'a> Session<'a> {
     pub fn admit(&mut self, id: u64, claims: Arc<Claims>) {
         self.unadmitted = self.watches.by_id.keys().next().copied();
         self.allowance.tenant = claims.tenant();
+        self.disclosure.follow(&claims);
         self.token = Some(claims);
         self.answer(&wire::message(id, json_reply(StatusCode::OK, &serde_json::json!({}))));
     }
@@ -310,8 +306,8 @@ impl<'a> Session<'a> {
         subject: Subject,
     ) -> Result<(), ApiError> {
         let issued = api::issued(claims, tenant, false)?;
-        let disclosure = Disclosure::to(claims);
-        let mut watched = Watched { space: space.clone(), subject, tenant, unchecked: None, disclosure };
+        let disclosure = self.disclosure.clone();
+        let mut watched = Watched { space: space.clone(), subject, tenant, unchecked: None };
         watched.admit(claims)?;
         self.watches.check_room(MAX_WATCHES, "watches")?;
         let watcher = match &mut watched.subject {
