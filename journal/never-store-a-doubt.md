@@ -47,7 +47,7 @@ A store echoes any index, so the question carries its own time there, and 0.5.0'
 It agrees with the question's time, and the entry is stored. Or no time between question and arrival explains it, and the leader steps down after an election timeout. Or it is merely late, which counts for nothing.
 A starved follower with a right clock gives only the first and the last.
 
-**Slow links** give only the last, for ever. No rule can both commit on them and see every suspend. Take a right leader whose appends need 1.2 s and whose answers need none,
+**Slow links** give only the last, for ever. No witness can both pass them and see every suspend. Take a right leader whose appends need 1.2 s and whose answers need none,
 and one that has missed 1.2 s, whose appends need none and whose answers need 1.2 s. Every reading on both machines is the same. So a late answer is taken at its word, but only at a beat,
 only for an entry that has been asked about for a whole such round trip, and never after an answer that contradicted it. Answers that were held back and come all at once end with a recent one, which decides.
 On such a link a commit takes one round trip more than it did.
@@ -81,6 +81,14 @@ A disputed event's timers count from its run. A handler that reads its time fail
 ## What it costs
 
 Three machines with one dead and one wrong clock refuse events, which they used to take. So do a minority that has rebooted, and the spaces with referees above.
+
+Three wrong answers are left as known issues, since nothing proves them impossible to end.
+
+| Issue | 0.5.0 | A way out that was not built |
+|---|---|---|
+| A cancel of a space's first timer with a key, beside two clocks that fall behind | Listed it for an operator, if it had seen a clock differ | Referees for all events of code that may set such a timer |
+| A missed suspend behind a steadily slow way back | Wrong too, after one slow answer | Stamp later by the link's apparent delay, which still lies before the acknowledgement |
+| A late cancel of a late timer, after clocks went back | Listed it for an operator | Judge a held timer's cancel by its stopwatch |
 
 ## What was run
 

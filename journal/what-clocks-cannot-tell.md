@@ -22,5 +22,4 @@ Tidewell is right in the second run of each row.
 The first two rows are no longer known issues, but limits of the fault model in the guarantees: most clocks are wrong in their first run, and no rule can be right in both.
 Their tests now demand the second run's value. The third row has ended, since [such an event is refused](never-store-a-doubt.md).
 
-The same argument gives two more limits. A suspend that all of an event's witnesses missed looks to them like no suspend, and no other machine has heard of the event.
-And a suspend that a leader missed looks like a slow way out, if the way back is [steadily as slow](never-store-a-doubt.md#a-late-follower).
+The same argument gives one more limit. A suspend that all of an event's witnesses missed looks to them like no suspend, and no other machine has heard of the event.

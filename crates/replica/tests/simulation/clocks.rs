@@ -106,3 +106,11 @@ fn a_link_that_stays_slow_commits() {
 fn a_slow_link_hides_no_suspend_that_is_longer_than_its_way_back() {
     assert_eq!(fate_after(1_200, |cluster| slow_down(cluster, 650, 600)), Dropped);
 }
+
+/// Both machines would read the same if the leader were right, and its way out were slow.
+#[test]
+#[should_panic(expected = "known issue: the suspend has passed")]
+fn known_issue_a_way_back_that_stays_slow_hides_a_missed_suspend() {
+    let fate = fate_after(1_200, |cluster| slow_down(cluster, 0, 800));
+    assert_eq!(fate, Dropped, "known issue: the suspend has passed");
+}

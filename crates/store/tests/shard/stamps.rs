@@ -232,3 +232,35 @@ fn a_monotonic_clock_that_races_brings_no_held_timer_early() {
         assert_eq!(sent(world), ["1"]);
     });
 }
+
+/// The stamp was right, and the hour is an outage.
+#[test]
+#[should_panic(expected = "known issue: the late cancel has counted")]
+fn known_issue_two_clocks_that_fall_behind_let_a_late_cancel_of_a_first_timer_count() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    compare(world, 0);
+    world.post("a");
+    world.jump(HOUR);
+    restart(world);
+    compare(world, 0);
+    world.now.fell_behind_at = world.now.wall;
+    world.post("a");
+    run_next(world, vec![send_later("1", 2_000, Some("k"))]);
+    run_next(world, vec![cancel()]);
+    world.pass(2_100);
+    assert_eq!(sent(world), ["1"], "known issue: the late cancel has counted");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the late cancel has counted")]
+fn known_issue_a_late_cancel_counts_after_clocks_went_back_if_its_timer_is_late() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    (world.now.wall, world.now.set_back) = (world.now.wall - HOUR, HOUR);
+    world.emit("a", vec![send_later("1", 3_000, Some("k"))]);
+    world.jump(5_000);
+    world.emit("a", vec![cancel()]);
+    world.pass(100);
+    assert_eq!(sent(world), ["1"], "known issue: the late cancel has counted");
+}
