@@ -27,6 +27,9 @@ The store knows both sets from the stored graph and the wave. The review found f
 | The inputs of values that only confined programs follow are not searched, on purpose | For those, every step counts. |
 | A stuck value is left out of a wave's word that all are current | Its next change is always merged. |
 
+The review missed a fifth, which the checker found on a slow simulated fleet. A wave's runs take their place at its commit, after clients' commits that the holder has not seen.
+Such a commit conflicts with the wave only if it touches the value's new inputs, and it may touch the old ones. It now counts as a step too.
+
 The answer is one for the whole space, so a quick value's event can say `merged` because a slow one is behind. That errs on the allowed side.
 A value that changes and changes back within a merge has no event, and now no warning either.
 

@@ -181,7 +181,7 @@ async fn check_imports_are_told_apart(cluster: &LocalCluster) {
         let page = client.call::<Value>(&Request::in_space(Method::GET, space, "failures")).await.unwrap();
         let listed =
             Value::from_iter(page["failures"].as_array().unwrap().iter().map(|it| it["payload"].clone()));
-        let gap = json!({ "id": "@p/sum", "before": 0, "after": sum });
+        let gap = json!({ "id": "@p/sum", "before": 0, "after": sum, "merged": true });
         assert_eq!(listed, Value::from_iter(is_listed.then_some(gap)), "{space}");
     }
 }

@@ -2,7 +2,7 @@ use tidewell_model::bounds::{Bounds, BoundsChange, Can, Deployer};
 use tidewell_model::outbox::Effect;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::storage::Table;
-use tidewell_model::wave::{Verdict, Write};
+use tidewell_model::wave::{DerivedUpdate, GraphNode, Input, Verdict, Write};
 use tidewell_model::{ErrorCode, EventErrorCode, limits};
 
 use crate::expect;
@@ -296,6 +296,31 @@ fn a_deferred_marker_that_is_malformed_still_fires_its_timers() {
             assert_eq!(world.outbox("a", "b").iter().filter(|row| row.parcel.letter().is_some()).count(), 1);
             assert_eq!(world.keys(Table::Queues, "a", 'u'), []);
         });
+    }
+}
+
+#[test]
+fn a_value_is_merged_with_a_commit_that_its_holder_has_not_seen_only_if_that_touches_it() {
+    for (doc, is_merged) in [("old", true), ("other", false)] {
+        let world = &mut World::new(Mode::Warm);
+        let reading = |ids: &[&str], value| {
+            let mut update = derived("@p/d", value);
+            if let DerivedUpdate::Set { node, .. } = &mut update {
+                let inputs = ids.iter().map(|it| Input::Doc(id(it))).collect();
+                *node = Some(GraphNode { inputs, ..GraphNode::default() });
+            }
+            update
+        };
+        world.ok("a", deploy("p", code("p", &["d"], &["@p/"])));
+        world.commit_wave("a", |wave| wave.derived.push(reading(&["which", "old"], "1")));
+        world.post("a");
+        let (seq, mut wave) = (world.pending("a").pop().unwrap().seq, world.wave("a"));
+        world.put("a", doc, "2");
+        wave.handled.push(handled(seq, vec![]));
+        wave.writes.push(write("which", "1"));
+        wave.derived.push(reading(&["which"], "3"));
+        assert_eq!(world.judge("a", wave), Verdict::Committed);
+        assert_eq!(world.pending("a").pop().unwrap().payload.to_string().contains("merged"), is_merged);
     }
 }
 

@@ -44,6 +44,11 @@ impl<'a> Step<'a> {
     }
 }
 
+/// Runs take their place at the commit, and so follow even the changes that their holder has not seen.
+fn last_change_before(wave: &Wave) -> Seq {
+    if wave.writes.is_empty() { wave.seen } else { Seq::MAX }
+}
+
 impl Edit<'_> {
     /// Comes before the wave changes anything.
     pub(super) fn merges_of(&mut self, wave: &Wave) -> Merges {
@@ -57,7 +62,7 @@ impl Edit<'_> {
         }
         let behind = if self.header.stale_count == 0 { Behind::No } else { self.cache.behind };
         let has_changes = self.header.change_weight > 0;
-        let changes = if has_changes { self.changes()?.firing(wave.seen).count() } else { 0 };
+        let changes = if has_changes { self.changes()?.firing(last_change_before(wave)).count() } else { 0 };
         let runs = if wave.writes.is_empty() { 0 } else { wave.handled.len() };
         if behind == Behind::No && changes + runs < 2 {
             return Ok(Merges::default());
@@ -80,7 +85,7 @@ impl Edit<'_> {
         let (mut of_one, of_several): (Vec<_>, Vec<_>) =
             wave.writes.iter().partition(|write| write.is_of_one_run(wave));
         of_one.sort_by_key(|write| write.last_run());
-        let changes = self.cache.changes.iter().flat_map(|changes| changes.firing(wave.seen));
+        let changes = self.cache.changes.iter().flat_map(|changes| changes.firing(last_change_before(wave)));
         let mut steps = changes
             .map(|it| Step { docs: it.docs.iter().collect(), is_deploy: !it.programs.is_empty() })
             .chain(of_one.chunk_by(|a, b| a.last_run() == b.last_run()).map(Step::of_run));
