@@ -93,4 +93,4 @@ Refusing the folder by its label would have met the second need and not the firs
 
 The decoder for 0.4.0's deltas stays for the same reason: the log of such a folder holds them, and so can that of a cluster which was finalized just before.
 
-**Tried with the real 0.5.0.** A store and then an executor of 0.6.0 were started in a running cluster of version 4. Each stopped with the advice, the label stayed at 4, and 0.5.0 took the folder back. Four clusters of version 5 were rolled to 0.6.0 under the promise checker's load, finalized and then harmed, three with nodes of both roles and one with separate executors. None broke a promise, in about 300,000 checks each. Nor did one that was rolled to 0.6.0 and back. No fault was injected while the releases were mixed.
+**Tried with the real 0.5.0.** A store and then an executor of 0.6.0 were started in a running cluster of version 4. Each stopped with the advice, the label stayed at 4, and 0.5.0 took the folder back. Four clusters of version 5 were rolled to 0.6.0 under the promise checker's load, finalized and then harmed, three with nodes of both roles and one with separate executors. None broke a promise, in about 300,000 checks each. Nor did one that was rolled to 0.6.0 and back. In two more runs, one in each layout, a store was emptied, paused and put back to an old disk while the releases were mixed, with the same result. No clock was wrong and no link was cut in any of them.
