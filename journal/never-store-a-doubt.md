@@ -94,7 +94,7 @@ Three wrong answers are left as known issues, since nothing proves them impossib
 
 | Run | Result |
 |---|---|
-| `sim --timers`, with a new judge of `Date.now()` and no cancel left to an operator | 3,700 seeds pass, and 181000261. The last 700 ran after the two fixes below. |
+| `sim --timers`, with a new judge of `Date.now()` and no cancel left to an operator | 6,700 seeds pass, and 181000261. The last 3,700 ran after the two fixes below. |
 | `sim --one-wrong-clock`, `--wrong-clocks`, and ordinary seeds | 150, 150 and 300 pass |
 | Three processes, one dead, and the follower frozen for 630 of every 670 ms | No refusal and no change of leader in 20 s. The median post took 607 ms, and 611 with 0.5.0. |
 | The same among five, in spaces with referees | None either. The median was 9 ms, and 11 with 0.5.0. |
