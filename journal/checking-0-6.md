@@ -1,0 +1,140 @@
+# Checking 0.6.0
+
+A model that had written none of 0.6.0 listed its promises, recorded real nodes under faults, read the riskiest changes, and reread the tests that had changed since a35585d0.
+
+## The method
+
+The recorder is written apart from the project's code, and is not in this repository. It starts separate `tidewell node` processes, loads and harms them, records all that clients send and get, and replays that in a model.
+After each fault, waiting requests, watches and queues must move again within 45 s. A seed fixes only the order of faults. The host's load average was between 40 and 160 on 32 cores, and a run had three or four of them, often shared with a second run.
+
+## The promises, and what judges each
+
+"Main" is the recorder's usual run, with the part of it in brackets. "Graphs", "moves", "files" and "cut" are recorders of their own. "Project" means that only the project's own tests and simulator judge it.
+
+| Promise | Judged by |
+|---|---|
+| An accepted event's writes commit exactly once, or it fails visibly. A repeat under its key has the same answer. | Main (events, repeats), with attempts that a proxy delivers late |
+| A failed run writes nothing. A listed failure stays, and its retry commits at most once. | Main (events, runs) |
+| A handler sees no loading value, and sees the state that its commit follows, with the installed code. | Main (events), under slow and failing loads |
+| A program handles its events in the order of their acceptance. | Main (events) |
+| An unreadable document fails the event, and is never taken for an absent one. | Main (events), under failing loads |
+| Nothing tells of a run that did not commit. | Main (events, watches, effects) |
+| Each effect is applied once, in order, or is listed. `replyTo` gets one reply. | Main (effects), cut |
+| A delayed send comes once, at most a second early, and never after a timely cancel. `Date.now()` is at most a second off. | Main (time), under one wrong clock. Project for more clocks, and for suspends. |
+| An HTTP request is sent at least once under one key, waits between attempts, and carries no replaced secret. | Main (requests, tenants). Project for `withheld`. |
+| `onChange` runs once for each commit, and says `merged` if it passes over a state. | Main (events, crowd), graphs. Project for whom a merged change names. |
+| Each tick and each webhook is one event. | Main (time, hooks) |
+| A space is strictly serializable, and no acknowledged commit is lost or doubled. | Main (commits, edits), moves, files |
+| Each read, query and update shows one committed state, with matching derived values. | Main (reads, viewers), graphs |
+| Tokens and confined programs keep to their rights, and no tenant acts on another. | Main (answers, customers, tenants). Project for accounts, and for errors that quote no document. |
+| No file holds a readable secret. | Project |
+| A backup restores one moment. | Main (backups, undo) |
+| Usage is never too high. | Main (usage) |
+| Once faults end, all accepted work gets done. Meanwhile requests are only delayed, or refused as retryable. | Every recorder |
+| Messages go round a cut link, and `status` names it. | Cut, and main with a firewall |
+| The release runs beside a finalized 0.5.0. | Main, with a roll and `finalize` under load |
+
+## What is weaker than at a35585d0
+
+| Subject | Then | Now |
+|---|---|---|
+| One of three machines is down, and another's clock is over 400 ms off | Posts and writes went on, and a handler that read the time waited. | Events get 503, and effects, timers and ticks wait. So they do while over half of the machines are down and the rest have rebooted. [That is on purpose](never-store-a-doubt.md). |
+| A space's first timer with a key, among five machines or more, if two clocks fall behind | An operator was asked. | A cancel can be misjudged. It is a known issue. |
+| A timer that was set within an hour after most clocks went back | No such exception was listed. | A late cancel counts until it fires. It is a known issue. |
+| Most clocks are wrong | Two known issues | They are outside the fault model, [with a proof](what-clocks-cannot-tell.md). |
+| A request with a secret that waits through a loss of power or a restore | Its reply had the body. | It has only the status. |
+| A send to a name that was used before | The plain name reached the present tenant. | It needs the tenant, and fails visibly without. |
+| A query's error, for a token with narrow rights | Its message | Only its code |
+| A confined program that is cut off | It kept its replies and its own space's sends. | Once its account is full, sends bounce and replies become errors. All accounts can take four times the space's size, where it was twice. |
+| Relief for a team of slow machines | Within 20 s | After two minutes |
+
+The four promises of the original brief are unchanged. Lost counts of usage, and a refusal that tells nothing of an earlier attempt, were known issues and are now stated rules, with the same behaviour.
+
+## The rule "attempts wait"
+
+It had failed 2 of 12 earlier runs, each time after the mock server had left an attempt hanging. It counted the timeout of 1.5 s from when that server noticed the attempt. The theory was that the node's timeout begins earlier.
+
+An idle thread in front of the mock server noted the true arrivals, beside one node with no faults, for 45 s each:
+
+| Mock server | `timeoutMs` | Hangs | Least true gap | Least noticed gap | Old rule fails | New rule fails |
+|---|---|---|---|---|---|---|
+| Idle | 1,500 | 90 | 1,737 ms | 1,724 ms | 0 | 0 |
+| Blocked for 70 ms in each turn | 1,500 | 92 | 1,724 ms | 843 ms | 3 | 0 |
+| Idle | 1,200, as a planted error | 166 | 1,443 ms | 1,444 ms | 34 | 58 |
+
+So the theory holds: the busy server noticed attempts up to 910 ms late. The likely cause is that Node accepts one connection in each turn of its loop.
+
+Counting from the post alone would be sound, but looser: a first attempt began up to 1.8 s after its post, and a repeat that came too soon would then pass. So the recorder also sends its own server a mark every 40 ms,
+which queues behind all that has arrived. An attempt that is noticed after a mark has arrived after that was sent, as held for all 348 hangs. The rule now takes the later of the two bounds, allows the node 100 ms to write its request,
+and adds the timeout and the least back-off of 250 ms. The old rule had left the back-off out. A new planted error, a repeat after 1,470 ms of an attempt that had long been queued, is caught.
+
+## Other changes to the recorder
+
+- As the manual announces: sends name their tenant, the graphs' recorder demands `merged`, and no cancel may be left to an operator unless the run began on 0.5.0.
+- Its proxies accept a connection and swallow the bytes, which no node goes round. So a new fault cuts a link with a firewall, and then at times kills or pauses the third node, or gives one end an old disk.
+- A new fault adds two stores, and kills or pauses nodes as splits are ordered.
+- The recorder "files" is new. It copies shards to empty, old and new disks, with kills and losses of power in the midst, and then compares the documents and repeats old commits under their keys.
+
+## The runs
+
+"Early" is a build from before accounts, `merged` and the new rule for time. "Late" is 7f82eac0 with enums lowered by swc. Main runs count known issues as failures. "Apart" has separate executors.
+"All" draws from all faults, with cuts and wrong clocks, for about two minutes. That fits only 5 to 10 of some 60 kinds into a run.
+
+| Seed | Build | Run | Result |
+|---|---|---|---|
+| 60101 | Early | All | **Failed**: a listing of usage stalled |
+| 60102 | Early | All, apart | Passed |
+| 60103 | Early | Firewall, and 24 splits with 8 harms | Passed. 46 halves kept their leadership. |
+| 60104 | Early | Disks that lose what was not synced | Passed |
+| 60105 | Early | Planted errors | All 136 were caught. |
+| 60106 | Early | Roll from a35585d0, `finalize`, faults | Passed |
+| 60107 | Early | Graphs | Void: it demanded `merged` of a build without it, 523 times. |
+| | Early | Moves, 16 faults; files, 14 rounds | Passed. That build may have lacked copies as files. |
+| | Early | Cut: 3 nodes, and 6 with a one-way cut | No effect waited, no post failed, and `status` named the link. |
+| 60108, 60112 | Late | All | Passed |
+| 60110, 60113 | Late | All, apart | Passed |
+| 60109, 60116 | Late | Graphs; the second apart, with failing loads | Passed, with 1,655 merged changes |
+| 60111 | Late | Wrong clocks beside dead machines, and an overload | **Failed**: a backup's point was dated ahead |
+| 60114, 60118 | Late | Disks; the second fills them | Passed |
+| 60115 | Late | Firewall, and 24 splits with 5 harms, apart | Passed |
+| 60117 | Late | Snapshots put back, corrupt files, lost packets, growth while a store is down | Passed |
+| | Late | Moves, 20 faults; files, 10 rounds with 36 imports seen | Passed |
+
+No run lost an acknowledged write, or doubled one.
+
+**The stall.** `GET /v1/usage` gave no answer within 7 s for 55 s, while the recorder's own experiment starved the cores and a single read took 200 to 350 ms. It asked the shards one after another, in two round trips each,
+and three nodes now have 24 shards where they had 6. Since 0927028f it asks them side by side. In seed 60112 it then took 2.4 s at most, on less starved cores.
+
+**The point.** It was dated 1.08 s after its command had printed it, and the rule allows 1.005. That command had just started, while one of three machines was down and another's clock was 3 s ahead.
+The manual lets a new command then take the latest possible time, as it did at a35585d0, and the rule lacks that exception. The date is at least 0.3 s short of that latest time, which is not explained. The rule was left as it is.
+
+**Readiness flaps.** While shards are handed back to a store that has returned, healthy nodes answer `/readyz` with 503 for a moment, since "1 of this node's copies know no leader". That was seen in most loaded runs, over 10 s after a fault had ended, and not under a light load.
+
+## Reading
+
+Four changes were read for a way to lose a write or give a wrong answer, and none was found.
+
+| Change | What was tried |
+|---|---|
+| A split keeps its leadership | A record that outlives another leader, a lane that has not opened, caches left by a grandparent, and a second split before the upper half serves |
+| Early votes | A blank voter beside a loss of power. It is the same state as an emptied disk, which must recover before it votes. |
+| Copies as files | An import that is called off while its files are added, a crash between the files and the record, and former rows that show through |
+| Detours | A detour beside a direct connection, and a third node that stalls or dies |
+
+## The tests that changed
+
+| Tests | Verdict |
+|---|---|
+| Placement, `uneven.rs` | Looser. A machine of half the speed has 8 s, for 6. Hot spaces have 240 s, for 40, on an easier load. New stores may lack two copies, for one. The store that is too slow has a speed of 0.25, for 0.18. `shards_in_use_take_turns_…` allows twice the rate, and no longer demands relief. |
+| Placement, `balance.rs` and `placement.rs` | `a_cluster_that_grows_…` allows two more copies. The tests of losses and of large shards are stricter. |
+| `the_log_stays_bounded_…`, `writers_are_slowed_…` | Looser, [as recorded](eased-tests.md#copies-in-060). The second changed its workload after it had failed. |
+| `new_partners_cost_no_read_…` | Looser: 70 partners may cost reads, for 5. Its two neighbours are as strict. |
+| The simulator's judge of withheld answers | New, and looser than the manual: any later leap of the space's seq excuses one, even a leap after the answer. Its server is stricter. |
+| `a_wave_whose_fate_is_lost_…` | It allows one or two runs, as the reworded promise does. |
+| A held timer after a step back | 500 ms later is allowed. |
+| Time | The judges are stricter. `sim/timing.rs` is stricter on outcomes, but demands a refusal where it demanded a post. Two known issues' tests now demand the old behaviour. No test on real nodes has a disputed time beside a separate executor any more. |
+| Admission | As strict. The test of a lane that lacks a core is handed the signal that it once derived. The flood's neighbour has its 10 ms only beside its own executor. |
+| Room and triggers | As strict or stricter, but for the space's bound, and a count between the runs of `…cannot_turn_it_into_documents`. `told.rs` allows a needless `merged`, as the manual does. |
+| Versions, addresses, restores and refusals | As strict. Tests of version 4 went with it. |
+| Listings, the full log, the count of groups, joins of two stores, missed splits | As strict |
+| Enums and namespaces | Stricter, as refusals became results. The pins no longer hold the compiler's edition, so two releases can lower one program differently during a roll. |
