@@ -84,10 +84,23 @@ The slow node took shards back to relieve the others, so a store that has been r
 `tidewell-lab sim --calm` passed 32 seeds. With relief from 63% busy put back, seed 0 fails, since a store with a neighbour never lets the cluster settle. With shedding at the first report of a full disk, seed 2 fails.
 A respite of 15 s, like the old probation, does not fail seed 1: a simulated starved store stays slow even when it leads nothing, so it is never given a shard back.
 
+## Founders with one core begin with few shards
+
+Three very slow founders drowned in their own 25 groups. With all work eight times as dear, and 27 nodes joining at once, they were saturated, and stepped down about a hundred times for want of a quorum.
+Each row is eight starts of `a_slow_fleet_of_thirty_stops_moving_shards_after_an_overload`.
+
+| Tried | Not settled after 300 s | The others took |
+|---|---|---|
+| 24 first shards | 1, and 4 with the release's other changes | 64 to 241 s |
+| A slow store takes part in only one change at a time | 3 | |
+| 24 first shards, and no wish for 96 in a small fleet | 4 | 77 to 149 s |
+| 6 first shards, which the planner spreads and then splits | 0 | 36 to 55 s |
+
+So fewer than six founding stores begin with two shards each if any has one core. Larger machines keep their eight, and need no splits at the start. So do six founders or more, whose teams are found in the first shards.
+The node that is asked cannot go by its own cores, since two that are asked at once must lay out the same map. Each seed therefore says whether it has one core, in a new kind of answer that it never sends to 0.5.0.
+
 ## Not solved
 
-- **Three very slow founders can drown in their own 25 groups.** With all work eight times as dear, and 27 nodes joining at once, one start in eight had not settled after 300 s, and the others took 64 to 241 s. In such starts no shard was ever
-  ordered to move: the founders were saturated, and stepped down about a hundred times for want of a quorum. Letting a slow store take part in only one change at a time was tried, and three starts of eight then failed, so it was dropped.
-  Founding with two shards a store, and splitting the empty shards once the founders are calm, is the next thing to try.
+- Founders with several cores that are as slow as those above still begin with eight shards each. That was not simulated.
 - The slow fleet under five times its load was not run to its end.
 - Until a cluster is finalized, a taker's room is priced by its own busy time alone, and stalling stores are not known.
