@@ -59,15 +59,7 @@ A few texts mean one thing in JavaScript and another in TypeScript, such as `[a<
 | It has an inline source map | JavaScript. |
 | Any other | TypeScript, unless that would take one of its variables for a type. One with such as `[a<0, 9>(b)]`, which makes sense in both, is refused. |
 
-Namespaces and enums behave as under `tsc`. Decorators, `accessor` and these forms are refused:
-
-| Refused | Write |
-|---|---|
-| `export let { a } = o` in a namespace | `export let a = o.a` |
-| `({ a } = o)`, where a namespace exports `a` | `({ a: a } = o)` |
-| An enum whose parts are in several blocks of a namespace | Its parts in one block |
-| In an enum, `E.A` where another block's `E` hides an outer enum | `Namespace.E.A` |
-| In an enum, a string with half a surrogate pair | A constant that holds it |
+Namespaces and enums behave as under `tsc`, since [swc lowers them](enums-and-namespaces.md). Decorators and `accessor` are refused.
 
 ## Running the comparison
 

@@ -15,7 +15,7 @@ A tester of the clients then found that such a file lost its `tsconfig.json` aft
 Its tester found three deploys that it broke: a dotted namespace of types, of which esbuild makes an object, a decorator before `export`, and a JSX factory's alias within a namespace. All three are mended.
 Tests: `a_namespace_does_not_change_what_tsconfig_decides` and `the_rest_of_a_file_with_a_namespace_stays_as_it_is_written`.
 
-**Still open,** within such a statement only. The printer drops the brackets of `[(a < b), (c > (d ?? e))]`, and esbuild, which must read the file as TypeScript, sees a call (`known_issue_two_comparisons_…`). `@__PURE__` is lost, and `<C />` does not find a `C` that another block exports. All three were right in 0.4.0, and were seen to fail with an error. A type that is imported under a namespace's name fails the deploy. `declare namespace N` before `namespace N`, and `typeof E` above a computed enum, throw. In a `.tsx` file, a namespace's alias of a type is kept for the sake of JSX, and fails the deploy.
+**What that left open,** until [swc took the lowering over](../enums-and-namespaces.md), within such a statement only. The printer drops the brackets of `[(a < b), (c > (d ?? e))]`, and esbuild, which must read the file as TypeScript, sees a call (`known_issue_two_comparisons_…`). `@__PURE__` is lost, and `<C />` does not find a `C` that another block exports. All three were right in 0.4.0, and were seen to fail with an error. A type that is imported under a namespace's name fails the deploy. `declare namespace N` before `namespace N`, and `typeof E` above a computed enum, throw. In a `.tsx` file, a namespace's alias of a type is kept for the sake of JSX, and fails the deploy.
 
 **Cost.** Each bundle's hash changes once. Making a named function in a bundle takes one more call.
 

@@ -10,4 +10,6 @@ Five rare forms are refused with their line; [the manual](../../docs/programs.md
 
 A tester of the bundler later found that `typeof N` before `namespace N` threw. `tsc` declares a file's own namespaces with `var`, and the transformer with `let`. The first pass now changes that word, and the random programs ask for each name's type too early.
 
+Those passes kept being wrong, and [swc has replaced them](../enums-and-namespaces.md).
+
 **Tests.** `random_namespaces_and_enums_give_what_tsc_gives` and `a_bad_source_is_refused_with_its_place`.

@@ -139,28 +139,55 @@ fn the_rest_of_a_file_with_a_namespace_stays_as_it_is_written() {
     let answer = shell.space.send("POST programs/p/queries/q", "null").is(200);
     assert_eq!(answer["result"], json!([["email"], "b", [false, true], 9, 2, "h1", 2]));
 
-    shell.write("m.tsx", format!("namespace Shop {{ {class} }} export const run = () => 1;"));
-    assert_contains(stderr(&shell.run("deploy p.ts")), "m.tsx:1:32: a `declare` or `abstract` field cannot");
+    let noted = "const noted = [], note = (_, key) => { noted.push(key) };";
+    shell.write(
+        "m.tsx",
+        format!("{noted} namespace Shop {{ export {class} }} export const run = () => Shop && noted;"),
+    );
+    shell.prints("deploy p.ts");
+    assert_eq!(shell.space.send("POST programs/p/queries/q", "null").is(200)["result"], json!(["email"]));
 }
 
 #[test]
-#[should_panic(expected = "known issue: the comparisons became a call")]
-fn known_issue_two_comparisons_in_a_bundled_namespace_can_become_a_call() {
+fn a_bundled_namespace_keeps_its_comparisons_its_notes_and_its_jsx() {
+    let shell = shell_with_esbuild();
+    shell.write("tsconfig.json", r#"{ "compilerOptions": { "jsx": "react", "jsxFactory": "tag" } }"#);
+    let text = "namespace Html { export type Tag = string } const tag = (it) => it.name ?? it, b = 7, K = 4;
+        const early = Size.Large; const enum Size { Large = K * 2 }
+        namespace N { export function Title() {} export const limit: number = 500, allows = (n) => n <= limit }
+        namespace N {
+            import Tag = Html.Tag;
+            const unused = /* @__PURE__ */ (() => Date.now())();
+            export const check = (n, min, max) => [(n < min), (n > (max ?? 100))], page = (_: Tag) => [<Title />, <b />, b];
+        }
+        Object.assign(N, { limit: 100 });
+        export const run = () => [N.check(500, 1), N.page(), N.allows(300), early];";
+    shell.write("m.tsx", text);
+    shell.write("p.ts", format!("import {{ run }} from './m';\n{}", source("on: { go: run }")));
+    shell.prints("deploy p.ts");
+    assert_eq!(shell.json("post p/go")["result"], json!([[false, true], ["Title", "b", 7], false, 8]));
+}
+
+#[test]
+fn an_enum_is_worked_out_from_the_constants_of_other_files() {
     let shell = shell_with_esbuild();
     shell.write(
-        "m.ts",
-        "export namespace N { export const check = (n, min, max) => [(n < min), (n > (max ?? 100))] }",
+        "first.ts",
+        "export const ROOT = 'shop', FIRST = 100; export enum Other { Word = 'w', Two = 2 }",
     );
-    shell.write(
-        "p.ts",
-        format!("import {{ N }} from './m';\n{}", source("on: { go: () => N.check(500, 1) }")),
-    );
+    let enums = "import { FIRST, Other, ROOT } from './first'; const LOCAL = ROOT;
+        enum Order { Order = `${ROOT}/order`, Item = `${Order}/item`, Root = LOCAL, Same = Root, Word = Other.Word }
+        enum Step { A = FIRST, B, C, D = Other.Two, E, Cast = ROOT as any }
+        const enum Inlined { A = FIRST, B, Text = ROOT }";
+    let program = source("on: { go: () => [Order, Step, Inlined.B, Inlined.Text] }");
+    shell.write("p.ts", format!("{enums}\n{program}"));
     shell.prints("deploy p.ts");
-    let said = shell.run("post p/go");
-    assert!(
-        !String::from_utf8_lossy(&said.stderr).contains("not a function"),
-        "known issue: the comparisons became a call"
-    );
+    let order = json!({ "Order": "shop/order", "Item": "shop/order/item", "Root": "shop", "Same": "shop", "Word": "w" });
+    let step = json!({
+        "A": 100, "B": 101, "C": 102, "D": 2, "E": 3, "Cast": "shop",
+        "100": "A", "101": "B", "102": "C", "2": "D", "3": "E", "shop": "Cast",
+    });
+    assert_eq!(shell.json("post p/go")["result"], json!([order, step, 101, "shop"]));
 }
 
 #[test]

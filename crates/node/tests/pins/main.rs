@@ -14,7 +14,10 @@ fn compare(name: &str, now: String) {
     let [released, path] =
         [oldest, newest].map(|it| format!("{}/tests/pins/{name}-{it}.txt", env!("CARGO_MANIFEST_DIR")));
     let lines = BTreeSet::from_iter(now.lines());
-    for line in std::fs::read_to_string(&released).unwrap().lines() {
+    // Each release compiles again what another has compiled, so a new version may have a new edition.
+    for line in
+        std::fs::read_to_string(&released).unwrap().lines().filter(|it| !it.starts_with("//# edition="))
+    {
         assert!(lines.contains(line), "the release before needs this line of {released}: {line}");
     }
     if std::env::var_os("TIDEWELL_RECORD_FORMAT").is_some() {

@@ -21,10 +21,7 @@ pub fn parse<'a>(
     source: &'a str,
     origin: &Origin<'_>,
 ) -> Result<ParserReturn<'a>, Fault> {
-    let parse_as = |language: SourceType| {
-        let options = ParseOptions { parse_regular_expression: true, ..ParseOptions::default() };
-        Parser::new(arena, source, language.with_module(true)).with_options(options).parse()
-    };
+    let parse_as = |language| parse_as(arena, source, language);
     if let Origin::File(name) = origin
         && let Ok(language) = SourceType::from_path(name)
     {
@@ -43,6 +40,11 @@ pub fn parse<'a>(
         return Ok(javascript);
     }
     names.doubtful.map_or(Ok(typescript), |span| Err((span, AMBIGUOUS)))
+}
+
+pub fn parse_as<'a>(arena: &'a Allocator, source: &'a str, language: SourceType) -> ParserReturn<'a> {
+    let options = ParseOptions { parse_regular_expression: true, ..ParseOptions::default() };
+    Parser::new(arena, source, language.with_module(true)).with_options(options).parse()
 }
 
 /// Whether type arguments are as good a reading as comparisons with numbers or strings on either side of a `,`.

@@ -2,11 +2,11 @@
 
 mod clock_reads;
 mod dead_zones;
-mod enums;
 mod hooks;
+mod imported_values;
 mod language;
+mod lowering;
 mod nameless;
-mod namespaces;
 mod origin;
 mod parameter_properties;
 mod parts;
@@ -14,6 +14,7 @@ mod places;
 mod print;
 mod renewal;
 mod selection;
+mod shields;
 mod spliced;
 mod strip;
 mod worker;

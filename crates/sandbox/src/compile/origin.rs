@@ -50,15 +50,19 @@ impl<'a> Origin<'a> {
 
     /// Moves an error in the source to its place in the origin, if it has one.
     pub fn locate(&self, error: CompileError) -> CompileError {
-        let Self::Bundle(bundle) = self else { return error };
-        let table = bundle.generate_lookup_table();
-        let Some(token) = bundle.lookup_token_approx(&table, error.line - 1, error.column - 1) else {
-            return error;
-        };
-        let Some(file) = token.get_source_id().and_then(|id| bundle.get_source(id)) else { return error };
-        let (line, column) = (token.get_src_line().saturating_add(1), token.get_src_col().saturating_add(1));
-        CompileError { file: Some(file_name(file)), line, column, ..error }
+        if let Self::Bundle(bundle) = self { place_in(bundle, error) } else { error }
     }
+}
+
+/// Moves an error to the place that its own is mapped to.
+pub fn place_in(bundle: &SourceMap<'_>, error: CompileError) -> CompileError {
+    let table = bundle.generate_lookup_table();
+    let Some(token) = bundle.lookup_token_approx(&table, error.line - 1, error.column - 1) else {
+        return error;
+    };
+    let Some(file) = token.get_source_id().and_then(|id| bundle.get_source(id)) else { return error };
+    let (line, column) = (token.get_src_line().saturating_add(1), token.get_src_col().saturating_add(1));
+    CompileError { file: Some(file_name(file)), line, column, ..error }
 }
 
 fn decode(encoded: &str) -> Result<SourceMap<'static>, String> {
@@ -69,7 +73,7 @@ fn decode(encoded: &str) -> Result<SourceMap<'static>, String> {
 
 /// Code that the bundler added has no origin. Its tokens stay, without a source, so that it is not
 /// taken for the code before it.
-fn compose(to_bundle: &SourceMap<'_>, bundle: &SourceMap<'_>) -> SourceMap<'static> {
+pub fn compose(to_bundle: &SourceMap<'_>, bundle: &SourceMap<'_>) -> SourceMap<'static> {
     let table = bundle.generate_lookup_table();
     let tokens = to_bundle.get_tokens().map(|token| {
         let origin = bundle.lookup_token_approx(&table, token.get_src_line(), token.get_src_col());

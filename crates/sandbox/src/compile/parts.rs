@@ -2,23 +2,17 @@
 //!
 //! Only their statements change. The rest stays as it is written, since only the bundler reads `tsconfig.json`.
 
-use std::collections::HashMap;
-use std::mem::take;
 use std::path::Path;
 use std::thread;
 
-use oxc::allocator::{Allocator, TakeIn};
-use oxc::ast::ast::{FormalParameter, Statement, TSAccessibility};
-use oxc::ast::builder::AstBuilder;
-use oxc::ast_visit::{VisitMut, walk_mut};
+use oxc::allocator::Allocator;
 use oxc::parser::Parser;
-use oxc::span::{SPAN, SourceType, Span};
+use oxc::span::SourceType;
 
 use super::CompileError;
-use super::print::print;
-use super::selection::{place_of, select};
-use super::spliced::Spliced;
-use super::strip::{first_error, lower, refusal};
+use super::lowering::lower;
+use super::selection::{Reader, select};
+use super::strip::first_error;
 use super::worker::STACK_BYTES;
 
 /// What to bundle in place of a TypeScript file, if it has a namespace or a computed enum. For the user's own machine, since
@@ -38,56 +32,15 @@ pub fn on_a_deep_stack<T: Send>(
 }
 
 fn lowered(path: &Path, source: &str) -> Result<Option<String>, CompileError> {
-    let arena = Allocator::default();
-    let parsed = Parser::new(&arena, source, SourceType::from_path(path).unwrap_or(SourceType::ts())).parse();
-    let (mut program, ast) = (parsed.program, &AstBuilder::new(&arena));
-    let chosen = select(&program).map_err(|fault| refusal(source, fault))?;
+    let (arena, language) = (Allocator::default(), SourceType::from_path(path).unwrap_or(SourceType::ts()));
+    let parsed = Parser::new(&arena, source, language).parse();
+    let reader = Reader::Bundler { has_jsx: language.is_jsx() };
+    let chosen = select(&parsed.program, reader);
     if chosen.is_empty() {
         return Ok(None);
     }
     first_error(source, &parsed.diagnostics)?;
-    let mut modifiers = Modifiers::default();
-    // A `debugger` ends what becomes of each statement. The file's own are not chosen.
-    lower(&arena, &mut program, source, |program| {
-        for statement in program.body.take_in(ast).into_iter().filter(|it| chosen.contains(&place_of(it))) {
-            program.body.extend([statement, Statement::new_debugger_statement(SPAN, ast)]);
-        }
-        modifiers.visit_program(program);
-    })?;
-    modifiers.visit_program(&mut program);
-
-    program.directives.clear();
-    program.hashbang = None;
-    let mut statements = program.body.take_in(ast).into_iter();
-    let (mut spliced, mut copied) = (Spliced::new(source), 0);
-    for place in chosen {
-        spliced.copy(copied..place.start);
-        program.body.clear();
-        program
-            .body
-            .extend(statements.by_ref().take_while(|it| !matches!(it, Statement::DebuggerStatement(_))));
-        spliced.add(print(&arena, &mut program)?);
-        copied = place.end;
-    }
-    spliced.copy(copied..source.len() as u32);
-    Ok(Some(spliced.finish(&path.file_name().unwrap_or_default().to_string_lossy())))
-}
-
-/// When parameter properties are set depends on `tsconfig.json`. One visit takes their modifiers off, so that the
-/// transformer leaves them to the bundler, and the next puts them back.
-#[derive(Default)]
-struct Modifiers(HashMap<Span, (Option<TSAccessibility>, bool, bool)>);
-
-impl<'a> VisitMut<'a> for Modifiers {
-    fn visit_formal_parameter(&mut self, it: &mut FormalParameter<'a>) {
-        if it.has_modifier() {
-            self.0.insert(
-                it.span,
-                (take(&mut it.accessibility), take(&mut it.readonly), take(&mut it.r#override)),
-            );
-        } else if let Some(modifiers) = self.0.remove(&it.span) {
-            (it.accessibility, it.readonly, it.r#override) = modifiers;
-        }
-        walk_mut::walk_formal_parameter(self, it);
-    }
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let (text, map) = lower(source, &chosen, reader)?.finish(&name);
+    Ok(Some(format!("{text}//# sourceMappingURL={}\n", map.to_data_url())))
 }

@@ -24,8 +24,8 @@ const PATIENCE: Duration = Duration::from_millis(1);
 const PAUSE_WITHOUT_A_WORKER: Duration = Duration::from_millis(200);
 
 /// Ends the JavaScript that this release makes. No source can cause it, since comments are not printed.
-/// Output with another meaning needs another number, and a version of the cluster: see `docs/storage-format.md`.
-pub const STAMP: &str = "//# edition=3\n";
+/// Output with another meaning needs another number: see `docs/storage-format.md`.
+pub const STAMP: &str = "//# edition=4\n";
 
 #[derive(Default)]
 pub struct Renewals {

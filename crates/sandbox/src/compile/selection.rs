@@ -1,35 +1,65 @@
-//! Which of a file's statements the bundler would get wrong: those with a namespace of values or a computed enum.
+//! Which of a file's statements are given to swc: those with an enum or a namespace of values, and those that depend on them.
 
 use std::collections::HashSet;
 
 use oxc::ast::AstKind;
 use oxc::ast::ast::{
-    Declaration, ExportDefaultDeclarationKind, Program, PropertyDefinition, PropertyDefinitionType,
-    Statement, TSExternalModuleDeclaration, TSGlobalDeclaration, TSNamespaceDeclaration,
-    TSNamespaceDeclarationBody,
+    Declaration, ExportDefaultDeclarationKind, Program, Statement, TSExternalModuleDeclaration,
+    TSGlobalDeclaration, TSNamespaceDeclaration, TSNamespaceDeclarationBody,
 };
 use oxc::ast_visit::{Visit, walk};
 use oxc::span::{GetSpan, Span};
 
-use super::strip::Fault;
+/// What reads the file once its enums and namespaces are lowered.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reader {
+    Compiler,
+    /// It keeps the enums of literals, which it gets right, and inlines into other files as `tsc` does a `const enum`.
+    Bundler {
+        has_jsx: bool,
+    },
+}
 
 /// The places of such statements at the top level, in order.
-pub fn select(program: &Program<'_>) -> Result<Vec<Span>, Fault> {
+pub fn select(program: &Program<'_>, reader: Reader) -> Vec<Span> {
     let searches = Vec::from_iter(program.body.iter().map(|statement| {
         let mut search = Search::default();
         search.visit_statement(statement);
         (statement, search)
     }));
-    let found = searches.iter().filter(|(_, search)| search.has_found);
-    let names: HashSet<_> = found.filter_map(|(it, _)| Some(declaration(it)?.id()?.name.as_str())).collect();
-    // The parts of one object are all made in one way.
-    let is_a_part = |statement| matches!(declaration(statement), Some(Declaration::TSEnumDeclaration(it)) if names.contains(it.id.name.as_str()));
-    let chosen = searches.iter().filter(|(statement, search)| search.has_found || is_a_part(statement));
-    chosen.map(|(statement, search)| search.fault.map_or(Ok(place_of(statement)), Err)).collect()
+    let has_found = |it: &Search<'_>| {
+        it.has_found || if reader == Reader::Compiler { it.has_enum } else { it.has_dotted_name }
+    };
+    let names_of = |counts: fn(&Search<'_>) -> bool| -> HashSet<_> {
+        let found = searches.iter().filter(|(_, search)| has_found(search) && counts(search));
+        found.filter_map(|(statement, _)| name_of(statement)).collect()
+    };
+    let (objects, mut inlined) = (names_of(|_| true), names_of(|it| it.has_const_enum));
+    for (statement, search) in &searches {
+        if let Some(Declaration::TSImportEqualsDeclaration(alias)) = declaration(statement)
+            && !search.names.is_disjoint(&inlined)
+        {
+            inlined.insert(alias.id.name.as_str());
+        }
+    }
+    let chosen = searches.iter().filter(|(statement, search)| {
+        let is_code = match declaration(statement) {
+            Some(it) => !it.is_type() && !it.declare(),
+            None => {
+                !statement.is_module_declaration()
+                    || matches!(statement, Statement::ExportDefaultDeclaration(_))
+            }
+        };
+        has_found(search)
+            // The parts of one object are all made in one way.
+            || name_of(statement).is_some_and(|name| objects.contains(name))
+            || is_code && !search.names.is_disjoint(&inlined)
+    });
+    chosen.map(|(statement, _)| place_of(statement)).collect()
 }
 
 /// With the decorators that may come before its `export`.
-pub fn place_of(statement: &Statement<'_>) -> Span {
+fn place_of(statement: &Statement<'_>) -> Span {
     let class = match (statement, declaration(statement)) {
         (Statement::ExportDefaultDeclaration(it), _) => match &it.declaration {
             ExportDefaultDeclarationKind::ClassDeclaration(class) => Some(class),
@@ -41,7 +71,16 @@ pub fn place_of(statement: &Statement<'_>) -> Span {
     class.into_iter().flat_map(|it| &it.decorators).fold(statement.span(), |all, it| all.merge(it.span))
 }
 
-pub fn declaration<'s, 'a>(statement: &'s Statement<'a>) -> Option<&'s Declaration<'a>> {
+/// Of an enum or a namespace.
+fn name_of<'a>(statement: &Statement<'a>) -> Option<&'a str> {
+    match declaration(statement)? {
+        Declaration::TSEnumDeclaration(it) => Some(it.id.name.as_str()),
+        Declaration::TSNamespaceDeclaration(it) => Some(it.id.name.as_str()),
+        _ => None,
+    }
+}
+
+fn declaration<'s, 'a>(statement: &'s Statement<'a>) -> Option<&'s Declaration<'a>> {
     match statement {
         Statement::ExportDeclaration(it) => Some(&it.declaration),
         other => other.as_declaration(),
@@ -49,21 +88,32 @@ pub fn declaration<'s, 'a>(statement: &'s Statement<'a>) -> Option<&'s Declarati
 }
 
 #[derive(Default)]
-struct Search {
+struct Search<'a> {
+    /// A namespace of values, or an enum that is computed.
     has_found: bool,
+    has_enum: bool,
+    has_const_enum: bool,
+    /// The bundler makes an object of `namespace A.B`, even if that has only types.
+    has_dotted_name: bool,
+    /// Those that it uses.
+    names: HashSet<&'a str>,
     /// How many enums are around the present node.
     depth: usize,
-    /// What the transformer would drop.
-    fault: Option<Fault>,
 }
 
-impl<'a> Visit<'a> for Search {
+impl<'a> Visit<'a> for Search<'a> {
     fn enter_node(&mut self, node: AstKind<'a>) {
         use Declaration::{TSInterfaceDeclaration, TSNamespaceDeclaration, TSTypeAliasDeclaration};
         match node {
-            AstKind::TSEnumDeclaration(_) => self.depth += 1,
-            // The bundler gets enums of literals right, and inlines them as `tsc` does a `const enum`.
-            AstKind::IdentifierReference(_) => self.has_found |= self.depth > 0,
+            AstKind::TSEnumDeclaration(it) => {
+                self.depth += 1;
+                self.has_enum = true;
+                self.has_const_enum |= it.r#const;
+            }
+            AstKind::IdentifierReference(it) => {
+                self.has_found |= self.depth > 0;
+                self.names.insert(it.name.as_str());
+            }
             AstKind::TSModuleBlock(block) => {
                 self.has_found |= !block.body.iter().map(declaration).all(|it| {
                     matches!(
@@ -82,21 +132,9 @@ impl<'a> Visit<'a> for Search {
         self.depth -= usize::from(matches!(node, AstKind::TSEnumDeclaration(_)));
     }
 
-    fn visit_property_definition(&mut self, it: &PropertyDefinition<'a>) {
-        if !it.decorators.is_empty()
-            && (it.declare || it.r#type != PropertyDefinitionType::PropertyDefinition)
-        {
-            let message = "a `declare` or `abstract` field cannot have a decorator in a namespace, or beside a \
-                computed enum; move its class to the top of the file";
-            self.fault.get_or_insert((it.span, message));
-        }
-        walk::walk_property_definition(self, it);
-    }
-
     fn visit_ts_namespace_declaration(&mut self, it: &TSNamespaceDeclaration<'a>) {
         if !it.declare {
-            // The bundler makes an object of `namespace A.B`, even if that has only types.
-            self.has_found |= matches!(it.body, TSNamespaceDeclarationBody::TSNamespaceDeclaration(_));
+            self.has_dotted_name |= matches!(it.body, TSNamespaceDeclarationBody::TSNamespaceDeclaration(_));
             walk::walk_ts_namespace_declaration(self, it);
         }
     }

@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use oxc::codegen::CodegenReturn;
 use oxc_sourcemap::{SourceMap, Token};
 
 use super::places::{Place, Places};
@@ -35,17 +34,16 @@ impl<'a> Spliced<'a> {
         self.append(&format!("{part}\n;"));
     }
 
-    pub fn add(&mut self, printed: CodegenReturn<'_>) {
-        for it in printed.map.expect("a source map was asked for").get_tokens() {
-            self.map((it.get_dst_line(), it.get_dst_col()), (it.get_src_line(), it.get_src_col()));
-        }
-        self.append(&printed.code);
+    /// `origins` are places in `printed`, each with the offset in the source that it comes from.
+    pub fn add(&mut self, printed: &str, origins: impl Iterator<Item = (Place, u32)>) {
+        origins.for_each(|(place, offset)| self.map(place, self.places.at(offset)));
+        self.append(printed);
     }
 
-    pub fn finish(self, name: &str) -> String {
-        let map =
-            SourceMap::new(None, Vec::new(), None, vec![name.into()], Vec::new(), self.tokens.into(), None);
-        format!("{}//# sourceMappingURL={}\n", self.text, map.to_data_url())
+    /// The text, and its map to the source of that name.
+    pub fn finish(self, name: &str) -> (String, SourceMap<'static>) {
+        let sources = vec![name.to_owned().into()];
+        (self.text, SourceMap::new(None, Vec::new(), None, sources, Vec::new(), self.tokens.into(), None))
     }
 
     fn map(&mut self, (line, column): Place, from: Place) {

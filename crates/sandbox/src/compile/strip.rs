@@ -10,16 +10,18 @@ use oxc::ast::ast::{Argument, ImportOrExportKind, Program, StringLiteral};
 use oxc::ast_visit::{Visit, walk};
 use oxc::diagnostics::Diagnostics;
 use oxc::semantic::SemanticBuilder;
-use oxc::span::{GetSpan, Span};
+use oxc::span::{GetSpan, SourceType, Span};
 use oxc::transformer::{JsxOptions, TransformOptions, Transformer};
+use oxc_sourcemap::SourceMap;
 use serde::{Deserialize, Serialize};
 use tidewell_model::ids::excerpt;
 use tidewell_model::limits::SOURCE_NESTING;
 
-use super::namespaces::{MemberUses, Outermost};
-use super::origin::Origin;
+use super::lowering::lower;
+use super::origin::{Origin, compose, place_in};
 use super::print::print;
-use super::{CompileError, clock_reads, enums, language, nameless, parameter_properties, renewal};
+use super::selection::{Reader, select};
+use super::{CompileError, clock_reads, language, nameless, parameter_properties, renewal};
 use crate::stack::SOURCE_NAME;
 
 /// A chain such as `a + b + c` or `else if` nests in the syntax tree, though not to its author's eye.
@@ -56,24 +58,29 @@ fn transform(source: &str, origin: &Origin<'_>) -> Result<Stripped, CompileError
         return Err(error_at(source, span.start as usize, message));
     }
 
-    lower(&arena, &mut program, source, |_| {})?;
-    let output = print(&arena, &mut program)?;
-    let map = origin.extend(output.map.expect("a source map was asked for"));
-    Ok(Stripped { source_map: map.to_json_string(), javascript: output.code + renewal::STAMP })
+    let chosen = select(&program, Reader::Compiler);
+    let (javascript, map) = if chosen.is_empty() {
+        without_types(&arena, &mut program, source)?
+    } else {
+        let (lowered, to_source) = lower(source, &chosen, Reader::Compiler)?.finish(SOURCE_NAME);
+        let mut parsed = language::parse_as(&arena, &lowered, SourceType::ts());
+        let (javascript, map) = first_error(&lowered, &parsed.diagnostics)
+            .and_then(|()| without_types(&arena, &mut parsed.program, &lowered))
+            .map_err(|error| CompileError { file: None, ..place_in(&to_source, error) })?;
+        (javascript, compose(&map, &to_source))
+    };
+    Ok(Stripped { source_map: origin.extend(map).to_json_string(), javascript: javascript + renewal::STAMP })
 }
 
-/// Removes its types, and makes plain code of its enums and namespaces. `prepare` may change it once it is analysed.
-pub fn lower<'a>(
+/// Of a program that has no enum and no namespace of values.
+fn without_types<'a>(
     arena: &'a Allocator,
     program: &mut Program<'a>,
     source: &str,
-    prepare: impl FnOnce(&mut Program<'a>),
-) -> Result<(), CompileError> {
-    let refuse = |fault| refusal(source, fault);
+) -> Result<(String, SourceMap<'a>), CompileError> {
     nameless::keep(arena, program);
 
-    let mut analysis =
-        SemanticBuilder::new_compiler().with_enum_eval(true).with_check_syntax_error(true).build(program);
+    let mut analysis = SemanticBuilder::new_compiler().with_check_syntax_error(true).build(program);
     let scoping = analysis.semantic.into_scoping();
     let declarations: HashSet<_> = scoping.symbol_ids().map(|it| scoping.symbol_span(it).start).collect();
     // Oxc says this of a mere read in a pattern's default too. The engine refuses the real assignments.
@@ -82,23 +89,15 @@ pub fn lower<'a>(
             || it.labels.iter().any(|label| declarations.contains(&label.offset()))
     });
     first_error(source, &analysis.diagnostics)?;
-    let members = MemberUses::find(program, &scoping).map_err(refuse)?;
-    let outermost = Outermost::find(program);
-    let unknowns = enums::Unknowns::find(program).map_err(refuse)?;
-    let mut options = TransformOptions { jsx: JsxOptions::disable(), ..TransformOptions::default() };
-    // Only the bundler knows which alias its JSX needs.
-    options.typescript.only_remove_type_imports = program.source_type.is_jsx();
-    prepare(program);
+    let options = TransformOptions { jsx: JsxOptions::disable(), ..TransformOptions::default() };
     let transformer = Transformer::new(arena, Path::new(SOURCE_NAME), &options);
     first_error(source, &transformer.build_with_scoping(scoping, program).diagnostics)?;
-    members.qualify(arena, program);
-    outermost.hoist(program);
-    unknowns.guard(arena, program);
     parameter_properties::move_behind_super(program);
-    Ok(())
+    let output = print(arena, program)?;
+    Ok((output.code, output.map.expect("a source map was asked for")))
 }
 
-pub fn refusal(source: &str, (span, message): Fault) -> CompileError {
+fn refusal(source: &str, (span, message): Fault) -> CompileError {
     error_at(source, span.start as usize, message.into())
 }
 
@@ -109,7 +108,7 @@ pub fn first_error(source: &str, diagnostics: &Diagnostics) -> Result<(), Compil
     Err(error_at(source, label.map_or(0, |label| label.offset() as usize), message.to_owned()))
 }
 
-fn error_at(source: &str, offset: usize, message: String) -> CompileError {
+pub fn error_at(source: &str, offset: usize, message: String) -> CompileError {
     let before = &source[..source.floor_char_boundary(offset)];
     let line = before.matches('\n').count() + 1;
     let column = before.rsplit('\n').next().unwrap_or_default().encode_utf16().count() + 1;

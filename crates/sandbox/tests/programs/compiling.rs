@@ -22,15 +22,7 @@ fn a_bad_source_is_refused_with_its_place() {
         ("import { other } from 'tidewell'; other();", "other", 1),
         ("type T = 1;\n\n\nthrow new Error('at the top');", "at the top", 4),
         ("type T = 1;\n\nconst r = /(/;", "regular expression", 3),
-        ("namespace N {\nexport let { a } = { a: 1 } }", "only as `const`", 2),
-        ("namespace N { export let a = 1;\n({ a } = { a: 2 }) }", "`name: name`", 2),
-        ("namespace N { export enum E { A } }\nnamespace N { export enum E { B = 1 } }", "one block", 2),
-        (
-            "enum E { A } namespace N { export enum E { A = 1 } }\nnamespace N { enum F { B = E.A } }",
-            "hides",
-            2,
-        ),
-        ("enum E {\nA = '\\ud800' }", "surrogate", 2),
+        ("enum E { A }\nnamespace N { export const a = 1;\nlet b; let b }", "already been declared", 3),
         ("const a = 1;\n[a<0, 9>(a)]", "sourceURL", 2),
         ("const a = 1;\n[a<Math.PI, Infinity>(a)]", "sourceURL", 2),
         ("const a = 1;\na<0 | 9>(a)", "sourceURL", 2),
@@ -100,6 +92,57 @@ fn typescript_that_leaves_code_behind_works() {
     assert_eq!(Space::new().handle(&code).outcome, Ok(json("24")));
 }
 
+/// Each result is that of `tsc`.
+#[test]
+fn enums_and_namespaces_give_what_tsc_gives() {
+    for (declarations, value, expected) in [
+        (
+            "namespace L { export const n: number = 500, f = () => n } Object.assign(L, { n: 1 })",
+            "L.f()",
+            "1",
+        ),
+        (
+            "namespace N { export function a() { return 1 } export const b = () => a() } N.a = () => 2",
+            "N.b()",
+            "1",
+        ),
+        ("const R = 's'; enum O { O = `${R}/o`, I = `${O}/i` }", "O", r#"{"O":"s/o","I":"s/o/i"}"#),
+        ("const S = 2; enum A { A = 1 << S, B = A | 1 }", "A.B", "5"),
+        ("const K = 4, x = [E.A, E['B']]; const enum E { A = K, B = A + 1 }", "x", "[4,5]"),
+        ("const x = E.A; export const enum E { A = 'a' }", "x", r#""a""#),
+        ("import Y = N.E; const x = Y.A; namespace N { export const enum E { A = 3 } }", "x", "3"),
+        ("enum E { A = 1 } (E as any).A = 2", "E.A", "2"),
+        ("namespace N { export let { a } = { a: 1 }; ({ a } = { a: 2 }) }", "N.a", "2"),
+        ("namespace N { export enum E { A = 1 } } namespace N { export enum E { B = A + 1 } }", "N.E.B", "2"),
+        (
+            "enum E { A } namespace N { export enum E { A = 2 } } namespace N { export enum F { X = E.A } }",
+            "N.F.X",
+            "2",
+        ),
+        (r"enum E { A = '\ud800', B = A + 'x' }", "E.B.charCodeAt(0)", "55296"),
+        ("declare namespace N { let z: number } namespace N { export const a = 1 }", "N", r#"{"a":1}"#),
+        (
+            "namespace N { export function N() {} export class Error {} }",
+            "[N.N.name, N.Error.name]",
+            r#"["N","Error"]"#,
+        ),
+        ("namespace A.B { export const b = 1, o = () => ({ B }) }", "A.B.o().B.b", "1"),
+        ("namespace N { let f: any; (f) = () => {}; export const n = f.name }", "N.n", r#""""#),
+        ("const a = 1; namespace N { export const r = [(a < a), (a > (null ?? 0))] }", "N.r", "[false,true]"),
+        (
+            "namespace N { export class C { y = 2; constructor(public x = 1) {} } }",
+            "new N.C()",
+            r#"{"x":1,"y":2}"#,
+        ),
+        ("namespace N { export const t = String.raw`</script>\\u{` }", "N.t", r#""</script>\\u{""#),
+        ("namespace N { export type T = 1 } namespace N { export const a = 1 } export { N }", "N.a", "1"),
+    ] {
+        let source = format!("{declarations};\nexport default {{ on: {{ go: () => ({value}) }} }}");
+        let code = SANDBOX.compile(&source).unwrap_or_else(|error| panic!("{source}: {error}"));
+        assert_eq!(Space::new().handle(&Arc::new(code)).outcome, Ok(json(expected)), "{source}");
+    }
+}
+
 /// As an earlier release left it, with other JavaScript than this one makes of the source.
 fn compiled_earlier(source: &str) -> Arc<Code> {
     let javascript = "export default { on: { go: () => 'old' } };\n".to_owned();
@@ -118,9 +161,16 @@ fn what_an_earlier_release_compiled_is_compiled_again() {
 }
 
 #[test]
+fn what_the_third_edition_compiled_is_compiled_again() {
+    let mut code = Code::clone(&compiled_earlier("export default { on: { go: () => 'new' } }"));
+    code.javascript += "//# edition=3\n";
+    assert_eq!(Space::new().handle(&Arc::new(code)).outcome, Ok(json(r#""new""#)));
+}
+
+#[test]
 fn a_deployed_program_that_a_deploy_would_now_refuse_keeps_running() {
     let ambiguous = "const same = (it) => it; export default { on: { go: () => same<1 | 2>(2) } }";
-    let unsupported = "namespace N { export let { a } = { a: 1 } } export default {}";
+    let unsupported = "import fs from 'node:fs'; export default {}";
     for (source, result) in [(ambiguous, "2"), (unsupported, r#""old""#)] {
         SANDBOX.compile(source).unwrap_err();
         let (mut space, code) = (Space::new(), compiled_earlier(source));
