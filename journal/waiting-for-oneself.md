@@ -65,3 +65,8 @@ Each store also begins its first compaction at a random fill of the first level,
 - That telling followers of a lagging learner was harmless. That message wakes them, so after a leader's last heartbeat they began an election. A lagging voter had always kept its group awake.
 - That a longer log changed nothing else. A new copy was taken to need all of it, so the log that was kept for a dead store would have slowed the writers for its replacement at once.
 - That followers which pause leave room for leaders. They filled the memory to 95%, and leaders stop at 90%. During a backlog they now stop at 75%.
+
+## A backlog still needs its bytes
+
+At first a backlog's claim was left out of a store's room altogether. In one full run of three, a store that fetched rows then took 50.2 MB of a smaller disk, in the test that no compaction fills it. It passed 24 runs alone.
+Fetching leaves only a sliver of the reserve, so it had no slack for that. Fetching now goes by the whole claim again, and for clients' writes a backlog may only borrow the reserve. The cause is from reading, since the failure did not recur.

@@ -73,14 +73,16 @@ impl Reserve {
     fn room_on(&mut self, engine: &DiskEngine, measure: impl FnOnce(&Path) -> Option<Volume>) -> Option<u64> {
         // In this order, so that rows which reach the disk meanwhile are not missed.
         let (buffered, for_compactions) = (engine.buffered_bytes(), engine.room_to_compact());
-        let for_compactions = for_compactions.saturating_sub(engine.passing_claim());
+        let passing = engine.passing_claim().min(for_compactions);
         let Some(volume) = measure(&self.folder) else { return self.is_touched.then_some(0) };
         let (free, reserve) = (volume.free, self.bytes_on(volume));
         engine.note_free_disk(free);
         // A new row takes its bytes twice: in its file, and while that is compacted.
         let claimed = for_compactions + 2 * buffered;
-        let unclaimed = free.saturating_sub(claimed);
-        let room_to_fetch = unclaimed.saturating_sub(self.least_on(volume)) / 2;
+        let room_to_fetch = free.saturating_sub(claimed).saturating_sub(self.least_on(volume)) / 2;
+        // A backlog may borrow from the reserve, but it needs its bytes all the same.
+        let borrowed = passing.min(reserve.saturating_sub(self.least_on(volume)));
+        let unclaimed = free.saturating_sub(claimed - borrowed);
         if room_to_fetch == 0 && self.room_to_fetch > 0 {
             tracing::error!(free, claimed, "the disk is too full for its copies to fetch rows");
         }
@@ -95,7 +97,7 @@ impl Reserve {
             (true, false) => tracing::info!(free, reserve, "the disk has room again"),
             _ => {}
         }
-        self.awaits_flush = self.is_touched && free.saturating_sub(for_compactions) > reserve;
+        self.awaits_flush = self.is_touched && free.saturating_sub(for_compactions - borrowed) > reserve;
         Some(unclaimed.saturating_sub(reserve))
     }
 
