@@ -30,3 +30,8 @@ the shard's size free, and those disks had been nearly full, which may explain i
 **Cost.** In a full fleet a slow team keeps its shards, and relief does not isolate a hot space.
 
 **Tests.** `a_full_fleet_neither_copies_nor_splits_shards_to_relieve_its_slowest_team`, and `known_issue_a_slow_fleet_under_five_times_that_load_does_not_settle` for the rest.
+
+## With calm placement
+
+All four seeds of that test now settle after each fault, so it has become `a_slow_fleet_under_five_times_that_load_settles_after_each_fault`, with the same shape and limits.
+That is no proof. On a build that lacked only a fix to `merged` and the lowering by swc, seeds 0, 1 and 3 settled, and seed 2 did not after the loss of all power. Its cause was not traced, so the issue stays listed.

@@ -316,10 +316,8 @@ fn a_slow_fleet_that_starts_at_once_forms_and_comes_back_from_its_faults() {
     .unwrap();
 }
 
-/// Not every seed shows it.
 #[test]
-#[should_panic(expected = "the fleet has not settled")]
-fn known_issue_a_slow_fleet_under_five_times_that_load_does_not_settle() {
+fn a_slow_fleet_under_five_times_that_load_settles_after_each_fault() {
     let shape = FleetShape {
         separate: true,
         start_over: Duration::ZERO,
@@ -327,7 +325,8 @@ fn known_issue_a_slow_fleet_under_five_times_that_load_does_not_settle() {
         full_load: true,
         only_copies: false,
     };
-    (0..4).for_each(|seed| drop(run_fleet(seed, 20, shape).unwrap()));
+    let runs = [0, 1, 2, 3].map(|seed| std::thread::spawn(move || drop(run_fleet(seed, 20, shape).unwrap())));
+    assert_eq!(runs.map(|run| run.join().is_ok()), [true; 4]);
 }
 
 #[test]
