@@ -104,3 +104,16 @@ The node that is asked cannot go by its own cores, since two that are asked at o
 - Founders with several cores that are as slow as those above still begin with eight shards each. That was not simulated.
 - The slow fleet under five times its load was not run to its end.
 - Until a cluster is finalized, a taker's room is priced by its own busy time alone, and stalling stores are not known.
+
+## Release builds, growing and shrinking
+
+One pair of runs in turn, with release builds, on three one-core nodes at 4,000 events a second, once the host was quieter. The new build was 1a2ce63c. Three nodes joined, and a minute later one of the six was retired. Every answer was right, and nothing was refused.
+
+| | Longest wait, 3 to 6 | 6 to 5 | The removal took | Cores busy before |
+|---|---|---|---|---|
+| a35585d0 | 1,556 ms | 1,218 ms | 8 s | 37 to 43% |
+| New | 56 ms | 184 ms | 16 s | 46 to 52% |
+
+That rate is about half of what these cores hold, where the target asks for three quarters.
+
+In one further run of the new build, one of four such nodes was killed. The failover missed 21 posts, and its longest wait was 351 ms. The repair refused nothing, its longest wait was 93 ms, and 3 of its 49 seconds had a p99 over 50 ms. It was slow: all copies were back only as the run ended, 58 s after the kill.

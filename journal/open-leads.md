@@ -19,6 +19,9 @@ Testers and developers left these, and none has been shown twice. [Others are se
 - With one control follower dead and the other syncing in 600 to 800 ms, up to a fifth of `GET /v1/cluster` failed during moves.
 - Three tests of `stays_away` failed at once on a host with ten runnable threads for each core, while their nodes logged nothing for 15 s and more.
 - `cluster recover` uses the survey in which `give-up` once missed a sound shard's leader, and so may misjudge such a shard too. That is from reading.
-- A recorder's mock server saw a request's next attempt 1.0 to 1.46 s after one that it had left hanging, under a `timeoutMs` of 1,500, in three runs on a crowded host. In the one that was looked into, the first attempts of a burst had reached that server late.
 - A continuous backup that starts while one clock is 40 s ahead and another store is down dates its points up to 39 s ahead, as its page allows. A recorder flagged that in two runs. If it is killed before it has dated them anew, they stay so.
 - Beside a full test run, only half of 10,000 waiters for one result were answered within 40 s. Two runs under a lighter load answered all.
+- Three one-core nodes at 4,000 events a second used 46 to 52% of their cores with 24 shards, and 37 to 43% at a35585d0, in one run each. The rise was spread over lanes, Raft and sockets.
+- Slow founders with 25 groups kept electing while 27 nodes joined. One-core founders now begin with six shards, which avoids it in the simulator. Why the elections did not end is not known, and slow founders with more cores may still meet it.
+- A backup's survey and the clearing of injected faults still ask the shards one after another.
+- The simulator's judge excuses a withheld answer by any later leap of its space's seq, even one after the answer.
