@@ -8,3 +8,41 @@ all nodes share one page cache and one disk, and no node has its CPU taken by a 
 | Question | Smallest set-up that answers it |
 |---|---|
 | 1. With calm placement, do 40 million documents load without a change of leader? Do 25,000 events a second and 60,000 watchers then stay within the limits? Where does an event's CPU go, and what makes the slow seconds? What does one machine's silence cost? | Nine servers of four cores, and three generators |
+
+## 1. With calm placement
+
+`1b8253b4`, on AMD EPYC virtual machines 2 ms apart, with `--memory 8GiB`, `--disk-reserve 1GiB` and 24 GB of disk. The network is a tunnel that runs on the machines' own cores.
+Three generators each had a third of the spaces, and 20,000 watchers on 1,000 connections. It is one run. Times are in ms, and a cell gives the three generators' range. Every answer was right.
+
+**Loading** took 175 s and left 8 GB on each disk. No copy was demoted, and no leader failed. But 15 shards were handed over because queues waited, mostly from a machine with 39% of its CPU taken,
+and six of those from one taker to the next. The target is none. The first six seconds of events after it had 102 refusals at only 3,000 a second.
+
+| Three minutes at 25,000 a second | Commit p50 | p99 | p99.9 | Longest | Effect p99 | Update p99 | Missed |
+|---|---|---|---|---|---|---|---|
+| No fault | 12 to 13 | 58 to 71 | 153 to 204 | 445 | 93 to 109 | 59 to 72 | 0 |
+| One machine falls silent 40 s in | 16 to 18 | 59 to 62 | 520 to 687 | 2,746, repeats included | 100 to 107 | 62 to 66 | 1,586 cut off, none refused |
+
+At `a35585d0` the same service refused 220 events a second, changed leaders 99 times in six minutes, and lost a shard when a machine fell silent. Now nothing moved in the first three minutes. It is still outside the limits.
+
+**The slow seconds belong to whichever machine is being robbed.** The median second's p99 was 41. Of 48 seconds over 60, all but seven had one machine with 11 to 45% of its CPU taken by the host,
+first one machine for 50 s and then another for 20. Its lanes then waited for a core 1.3 to 2 times as long as they ran. Compaction was in under half of them, and never above a third of a core.
+The rule `waiting` did not act in either spell, although that machine led twelve shards and its teammate four.
+
+| µs of a machine for an event | Running | Waiting for a core | Times scheduled |
+|---|---|---|---|
+| Lanes | 242 | 172 | 1.27 |
+| Sockets | 89 | 112 | 1.65 |
+| Raft | 65 | 56 | 0.78 |
+| Compaction | 46 | 31 | 0.23 |
+| Watchers | 43 | 42 | 0.59 |
+| Log | 39 | 37 | 0.79 |
+| Write-back, reads and the rest | 28 | 47 | 0.33 |
+| The tunnel and the kernel's workers | 267 | | |
+| Taken by the host | 40 | | |
+| All | 859 | | |
+
+An event took 4.6 packets and 9.2 KB, counted at both ends on the servers, and wrote 14 KB to their disks.
+
+**The silence.** All eight of the machine's shards went to the same survivor, within a second. Its lanes then had two cores' worth of cold work, so the longest wait was 2.7 s, and 3.1 s for a watcher.
+It led 15 shards and its teammate 9 for the rest of the run. The repair copied two shards at a time, each in 36 to 41 s, which is about 10 MB a second.
+After 160 s, 16 of the 24 shards still had two copies. Recorded clients ran through the silence and the machine's return, and their 21,616 posts and 85,341 runs broke no promise.
