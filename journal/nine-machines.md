@@ -24,7 +24,7 @@ and six of those from one taker to the next. The target is none. The first six s
 
 At `a35585d0` the same service refused 220 events a second, changed leaders 99 times in six minutes, and lost a shard when a machine fell silent. Now nothing moved in the first three minutes. It is still outside the limits.
 
-**The slow seconds belong to whichever machine is being robbed.** The median second's p99 was 41. Of 48 seconds over 60, all but seven had one machine with 11 to 45% of its CPU taken by the host,
+**The slow seconds belong to whichever machine is being robbed.** The median second's p99 was 41. Of 49 seconds over 60, all but eight had one machine with 11 to 45% of its CPU taken by the host,
 first one machine for 50 s and then another for 20. Its lanes then waited for a core 1.3 to 2 times as long as they ran. Compaction was in under half of them, and never above a third of a core.
 The rule `waiting` did not act in either spell, although that machine led twelve shards and its teammate four.
 
