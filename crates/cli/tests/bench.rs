@@ -36,7 +36,10 @@ fn tidewell_answers_rightly_on_new_data_and_again_on_the_same() {
         assert!(loaded.commit.count() > 200 && loaded.effect.count() > 0 && loaded.write.count() > 0);
         let costs = loaded.per_event.as_ref().unwrap();
         assert!(idle.per_event.is_none() && costs.bytes_between_nodes > 0.0 && costs.socket_writes > 0.0);
-        assert!(costs.cpu_micros_by_thread["lane"] > 0.0);
+        assert!(costs.cpu_micros_by_thread["lane"] > 0.0 && costs.switches_by_thread["raft"] > 0.0);
+        assert!(
+            costs.bytes_by_message["replica"] > 0.0 && costs.client_writes > 0.0 && costs.tcp_segments > 0.0
+        );
     }
 }
 

@@ -10,6 +10,7 @@ mod auth;
 mod backend;
 mod calls;
 mod compiler;
+mod counted;
 mod departure;
 mod floods;
 mod half_close;

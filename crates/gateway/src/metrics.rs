@@ -44,6 +44,7 @@ pub struct Metrics {
     refusals: Counter,
     failures: Counter,
     pub connections: Gauge,
+    pub writes: Counter,
     updates: Counter,
     resets: Counter,
 }
@@ -89,6 +90,8 @@ impl Metrics {
             durations.clone(),
         );
         registry.register("tidewell_http_connections", "Open client connections", connections.clone());
+        let writes = Counter::default();
+        registry.register("tidewell_http_writes", "Writes to clients' sockets", writes.clone());
         let (updates, resets) = (Counter::default(), Counter::default());
         registry.register("tidewell_watch_updates", "Updates sent to watchers", updates.clone());
         registry.register("tidewell_watch_resets", "Updates that held a whole state", resets.clone());
@@ -109,6 +112,7 @@ impl Metrics {
             refusals,
             failures,
             connections,
+            writes,
             updates,
             resets,
         }

@@ -18,6 +18,7 @@ use tokio::time::{sleep, timeout};
 use tokio_io_timeout::TimeoutStream;
 use tokio_rustls::TlsAcceptor;
 
+use crate::counted::Counted;
 use crate::departure::Phase;
 use crate::half_close::HalfClosing;
 use crate::{Gateway, api, live, socket};
@@ -74,6 +75,7 @@ async fn serve_socket(
 ) -> std::io::Result<()> {
     stream.set_nodelay(true)?;
     socket2::SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES)?;
+    let stream = Counted { tcp: stream, writes: &gateway.metrics.writes };
     let Some(tls) = tls else { return converse(gateway, stream).await };
     // Boxed, so that a plain connection does not pay for the size of TLS's state.
     Box::pin(async { converse(gateway, timeout(TLS_TIMEOUT, tls.accept(stream)).await??).await }).await

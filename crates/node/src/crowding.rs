@@ -27,6 +27,7 @@ pub(crate) struct Shares {
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 struct Counts {
     busy: u64,
+    stolen: u64,
     niced: u64,
     all: u64,
 }
@@ -57,6 +58,12 @@ impl Crowding {
     }
 }
 
+/// For how long the node's cores have been busy since the machine started, and how much of that their host has taken.
+pub(crate) fn busy_and_stolen_time() -> [Duration; 2] {
+    let Counts { busy, stolen, .. } = read_counts().unwrap_or_default();
+    [busy, stolen].map(|count| COUNT.mul_f64(count as f64))
+}
+
 fn read_counts() -> Option<Counts> {
     let (cores, stat) = (sched_getaffinity(None).ok()?, std::fs::read_to_string("/proc/stat").ok()?);
     Some(count(&stat, |core| core < CpuSet::MAX_CPU && cores.is_set(core)))
@@ -68,10 +75,14 @@ fn count(stat: &str, is_ours: impl Fn(usize) -> bool) -> Counts {
             Vec::from_iter(line.strip_prefix("cpu")?.split(' ').map_while(|it| it.parse::<u64>().ok()));
         let &[core, user, nice, system, idle, on_disk, irq, soft_irq, stolen] = numbers.first_chunk()?;
         let busy = user + nice + system + irq + soft_irq + stolen;
-        is_ours(core as usize).then_some(Counts { busy, niced: nice, all: busy + idle + on_disk })
+        is_ours(core as usize).then_some(Counts { busy, stolen, niced: nice, all: busy + idle + on_disk })
     };
-    let add =
-        |a: Counts, b: Counts| Counts { busy: a.busy + b.busy, niced: a.niced + b.niced, all: a.all + b.all };
+    let add = |a: Counts, b: Counts| Counts {
+        busy: a.busy + b.busy,
+        stolen: a.stolen + b.stolen,
+        niced: a.niced + b.niced,
+        all: a.all + b.all,
+    };
     stat.lines().filter_map(of_core).fold(Counts::default(), add)
 }
 
@@ -83,7 +94,7 @@ mod tests {
     fn only_the_nodes_own_cores_count_and_a_wait_for_the_disk_is_idle() {
         let stat = "cpu  1 9 9 9 9 9 9 9 0 0\ncpu0 500 0 0 0 0 0 0 0 0 0\ncpu1 10 1 2 40 7 0 3 4 0 0\n\
                     cpu2 5 0 0 28 0 0 0 0 0 0\nintr 1 2 3 4 5 6 7 8 9\n";
-        assert_eq!(count(stat, |core| core > 0), Counts { busy: 25, niced: 1, all: 100 });
+        assert_eq!(count(stat, |core| core > 0), Counts { busy: 25, stolen: 4, niced: 1, all: 100 });
         assert!(read_counts().unwrap().all > 0);
     }
 }

@@ -4,6 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use parking_lot::Mutex;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::MetricType;
@@ -12,11 +13,15 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use tidewell_net::Transport;
 
 use crate::cores::store_work::StoreReadings;
+use crate::crowding::busy_and_stolen_time;
 use crate::membership::inbox::Membership;
+use crate::sent::Sent;
+use crate::spending::{ThreadMeter, tcp_segments, written_bytes};
 use crate::store::inbox::StoreInbox;
 use crate::switchboard::{Duty, Switchboard};
+use crate::usage::process_cpu_time;
 
-pub(crate) struct NodeMetrics(pub Arc<Switchboard>);
+pub(crate) struct NodeMetrics(pub Arc<Switchboard>, pub Mutex<ThreadMeter>);
 
 impl fmt::Debug for NodeMetrics {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -31,6 +36,9 @@ impl Collector for NodeMetrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let (parts, out) = (self.0.parts(), &mut encoder);
         network(out, &parts.transport)?;
+        messages(out, &self.0.sent)?;
+        threads(out, &mut self.1.lock())?;
+        machine(out)?;
         let period = parts.transport.period().as_micros() as u64;
         write_rows(out, "tick", &[], &[("period_microseconds", "The least time between two ticks", period)])?;
         let Duty { role, store: inbox, lanes, .. } = &parts.duty;
@@ -61,6 +69,41 @@ fn network(out: &mut DescriptorEncoder, transport: &Transport) -> fmt::Result {
         ("queued_bytes", "Bytes waiting to be sent", net.queued_bytes.get()),
     ];
     write_rows(out, "net", &counters, &gauges)
+}
+
+fn messages(out: &mut DescriptorEncoder, sent: &Sent) -> fmt::Result {
+    let columns = [
+        ("net_encoded_messages", "Messages for other nodes"),
+        ("net_encoded_bytes", "The bytes of messages for other nodes"),
+    ];
+    write_by_kind(out, columns, &Vec::from_iter(sent.totals()))
+}
+
+fn threads(out: &mut DescriptorEncoder, meter: &mut ThreadMeter) -> fmt::Result {
+    let columns = [
+        ("thread_cpu_microseconds", "Time that threads have run"),
+        ("thread_core_wait_microseconds", "Time that threads have waited for a core"),
+        ("thread_switches", "Times that threads have got a core"),
+    ];
+    let kinds = meter.read(std::process::id()).iter();
+    let rows =
+        kinds.map(|(kind, it)| (&**kind, [it.running_nanos / 1_000, it.waiting_nanos / 1_000, it.switches]));
+    write_by_kind(out, columns, &Vec::from_iter(rows))
+}
+
+fn machine(out: &mut DescriptorEncoder) -> fmt::Result {
+    let of_process = [
+        ("cpu_microseconds", "This node's CPU time", process_cpu_time().as_micros() as u64),
+        ("written_bytes", "Bytes that this node has written to disks", written_bytes(std::process::id())),
+    ];
+    write_rows(out, "process", &of_process, &[])?;
+    let [busy, stolen] = busy_and_stolen_time().map(|time| time.as_millis() as u64);
+    let of_machine = [
+        ("busy_milliseconds", "Time in which this node's cores were not idle, whoever used them", busy),
+        ("stolen_milliseconds", "The part of that which a virtual machine's host has taken", stolen),
+        ("tcp_segments", "TCP segments that the machine or container has sent and received", tcp_segments()),
+    ];
+    write_rows(out, "machine", &of_machine, &[])
 }
 
 fn store(out: &mut DescriptorEncoder, readings: &StoreReadings) -> fmt::Result {
@@ -192,6 +235,22 @@ fn executor(out: &mut DescriptorEncoder, threads: &[tidewell_executor::Stats]) -
         ("queue_wait_milliseconds", "How long runnable events wait for the busiest thread", longest_wait),
     ];
     write_rows(out, "executor", &counters, &gauges)
+}
+
+/// Each column is a counter with its help, and each row a kind with its values.
+fn write_by_kind<const N: usize>(
+    out: &mut DescriptorEncoder,
+    columns: [(&str, &str); N],
+    rows: &[(&str, [u64; N])],
+) -> fmt::Result {
+    for (column, (name, help)) in columns.into_iter().enumerate() {
+        let name = format!("tidewell_{name}");
+        let mut family = out.encode_descriptor(&name, help, None, MetricType::Counter)?;
+        for (kind, values) in rows {
+            ConstCounter::new(values[column]).encode(family.encode_family(&[("kind", *kind)])?)?;
+        }
+    }
+    Ok(())
 }
 
 fn write_rows(out: &mut DescriptorEncoder, part: &str, counters: &[Row], gauges: &[Row]) -> fmt::Result {

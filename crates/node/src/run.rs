@@ -375,7 +375,7 @@ impl Node {
         };
         let switchboard = self.switchboard.clone();
         let mut registry = Registry::default();
-        registry.register_collector(Box::new(NodeMetrics(switchboard.clone())));
+        registry.register_collector(Box::new(NodeMetrics(switchboard.clone(), Default::default())));
         let backend = NodeBackend { me: self.info.id(), clock: self.clock, switchboard, sandbox };
         Gateway::new(config, Arc::new(backend), registry)
     }

@@ -15,6 +15,7 @@ use crate::cores::routing::{is_for_duty, route};
 use crate::lanes::inbox::Lanes;
 use crate::membership::inbox::Membership;
 use crate::secrets::Mismatch;
+use crate::sent::Sent;
 use crate::store::inbox::StoreInbox;
 use crate::timekeeping::Timekeeper;
 use crate::traffic::Surveyor;
@@ -100,6 +101,7 @@ pub(crate) struct Switchboard {
     me: NodeId,
     parts: OnceLock<Parts>,
     pub mismatch: Mismatch,
+    pub sent: Sent,
 }
 
 /// That of a message whose number and size clients decide.
@@ -125,11 +127,11 @@ fn refusal(id: CallId) -> Message {
 }
 
 /// An answer for a client that has no room becomes a refusal. Anything else is left out, and is made up for like any loss.
-fn offer(message: &Message) -> impl Offer {
+fn offer(sent: &Sent, message: &Message) -> impl Offer {
     move |frame: &mut Vec<u8>, room: Option<usize>| match message {
-        _ if fits(message, room) => wire::encode(message, frame),
+        _ if fits(message, room) => sent.encode(message, frame),
         Message::Reply { id, .. } if id.lane >= FIRST_LANE && room != Some(0) => {
-            wire::encode(&refusal(*id), frame)
+            sent.encode(&refusal(*id), frame)
         }
         _ => {}
     }
@@ -137,7 +139,7 @@ fn offer(message: &Message) -> impl Offer {
 
 impl Switchboard {
     pub fn new(me: NodeId) -> Arc<Self> {
-        Arc::new(Self { me, parts: OnceLock::new(), mismatch: Mismatch::default() })
+        Arc::new(Self { me, parts: OnceLock::new(), mismatch: Mismatch::default(), sent: Sent::default() })
     }
 
     pub fn plug_in(&self, parts: Parts) {
@@ -164,11 +166,11 @@ impl Switchboard {
     fn send_away(&self, to: NodeId, message: &Message, receipt: Option<Box<dyn Send>>) {
         let (transport, mut has_room) = (&self.parts().transport, true);
         let Some(flow) = flow_of(message) else {
-            return transport.send(to.0, |frame| wire::encode(message, frame));
+            return transport.send(to.0, |frame| self.sent.encode(message, frame));
         };
         let write = |frame: &mut Vec<u8>, room: Option<usize>| {
             has_room = fits(message, room);
-            offer(message)(frame, room);
+            offer(&self.sent, message)(frame, room);
         };
         transport.offer(to.0, flow, write, receipt);
         if let (false, Flow::Clients, Message::Call { id, .. } | Message::Query { id, .. }) =
@@ -211,9 +213,9 @@ impl Switchboard {
             if *to != self.me
                 && let Some(flow) = flow_of(message)
             {
-                batch.offer(to.0, flow, offer(message));
+                batch.offer(to.0, flow, offer(&self.sent, message));
             } else if *to != self.me {
-                batch.send(to.0, |frame| wire::encode(message, frame));
+                batch.send(to.0, |frame| self.sent.encode(message, frame));
             }
             *to == self.me
         });
@@ -359,7 +361,7 @@ mod tests {
                 Message::Reply { id, result: Ok(Response::Challenge("x".repeat(1_000).as_str().into())) };
             assert_eq!([flow_of(&call), flow_of(&reply)], [Some(flow); 2]);
             let mut frame = Vec::new();
-            offer(&reply)(&mut frame, Some(256));
+            offer(&Sent::default(), &reply)(&mut frame, Some(256));
             let instead = (flow == Flow::Clients).then(|| Ok(refusal(id)));
             assert_eq!(wire::decode(frame.into()).next(), instead);
         }

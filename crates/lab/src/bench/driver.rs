@@ -50,6 +50,8 @@ pub struct Plan {
     pub stop: Arc<AtomicBool>,
     /// The processes whose CPU time and memory are measured.
     pub nodes: Vec<Node>,
+    /// Reads all nodes' metrics at both ends of the window.
+    pub counts_costs: bool,
 }
 
 impl Plan {
@@ -202,7 +204,10 @@ impl Flight {
             self.tally.lock().second = Latency::default();
         }
         let meter = Mutex::new(Meter::start(&self.plan.nodes));
-        let spent = || Spent::read(scraper.clone(), self.plan.nodes.clone());
+        let spent = || {
+            let read = self.plan.counts_costs.then(|| Spent::read(scraper.clone(), self.plan.nodes.clone()));
+            async { read?.await }
+        };
         let spent_before = tokio::spawn(spent());
         let ticks = async {
             let mut ticks = tokio::time::interval_at((self.window_start + SECOND).into(), SECOND);

@@ -46,7 +46,7 @@ pub struct Stage {
     /// The most events that were due but unanswered. Each needs a connection.
     pub most_unanswered: u64,
     pub nodes: Vec<NodeUsage>,
-    /// `None` unless the benchmark started the nodes, and all lasted.
+    /// `None` unless all nodes lasted.
     pub per_event: Option<Costs>,
     /// From the window's start until the last answer.
     pub timeline: Vec<Second>,

@@ -63,10 +63,15 @@ impl Client {
         self.call(&Request::get("/v1/cluster")).await
     }
 
+    pub async fn metrics_page(&self, node: usize) -> Option<String> {
+        String::from_utf8(self.send(node, &Request::get("/metrics")).await.ok()?.success().ok()?.body.into())
+            .ok()
+    }
+
     /// The values of one node's metrics that have no labels. `None` unless it gives them all.
     pub async fn metrics<const N: usize>(&self, node: usize, names: [&str; N]) -> Option<[u64; N]> {
-        let page = self.send(node, &Request::get("/metrics")).await.ok()?.body;
-        let rows = str::from_utf8(&page).ok()?.lines().filter_map(|line| line.split_once(' '));
+        let page = self.metrics_page(node).await?;
+        let rows = page.lines().filter_map(|line| line.split_once(' '));
         let value = |name| rows.clone().find(|row| row.0 == name)?.1.parse().ok();
         names.into_iter().map(value).collect::<Option<Vec<u64>>>()?.try_into().ok()
     }

@@ -114,27 +114,6 @@ pub fn stolen_by_core() -> Vec<Duration> {
         .collect()
 }
 
-/// What it has had written to disks so far, in whole pages.
-pub fn written_bytes(pid: u32) -> Option<u64> {
-    let text = fs::read_to_string(format!("/proc/{pid}/io")).ok()?;
-    text.lines().find_map(|line| line.strip_prefix("write_bytes: "))?.parse().ok()
-}
-
-pub struct Thread {
-    pub name: String,
-    pub cpu_time: Duration,
-}
-
-/// Its living threads, with their ids.
-pub fn threads(pid: u32) -> impl Iterator<Item = (u32, Thread)> {
-    fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten().filter_map(|task| {
-        let read = |file: &str| fs::read_to_string(task.path().join(file)).ok();
-        let cpu_time = Duration::from_nanos(read("schedstat")?.split(' ').next()?.parse().ok()?);
-        let name = read("comm")?.trim_end().to_owned();
-        Some((task.file_name().to_str()?.parse().ok()?, Thread { name, cpu_time }))
-    })
-}
-
 /// The fields of `/proc/PID/stat` from the third on, which follow the command's name.
 fn stat(pid: impl Display) -> Option<Vec<String>> {
     let text = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;

@@ -119,6 +119,7 @@ impl Args {
             warm_up: self.warm_up,
             duration: self.duration,
             nodes: nodes.to_vec(),
+            counts_costs: true,
             ..Plan::default()
         };
         if self.rate.is_empty() { &target[..] } else { &self.rate }.iter().map(plan).collect()
