@@ -8,6 +8,7 @@
 mod arrivals;
 pub mod backups;
 pub mod delegation;
+mod elections;
 pub mod handover;
 mod health;
 pub mod lane;

@@ -24,6 +24,7 @@ use tidewell_store::{Action, AgeClock, Counters, HttpAnswer, Stats};
 
 use super::backups::{WithLog, concerns_log, notice_of};
 use super::delegation::{Held, Item, LaneReadings, Layer, News, Proposal, Report, Session};
+use super::elections::Elections;
 use super::lineage::{Lineage, Reign};
 use super::lobby::LONGEST_WAIT;
 use super::steering::Steering;
@@ -72,6 +73,7 @@ pub struct StoreHost<E: Engine> {
     boot: BootId,
     sessions: u64,
     lineage: Lineage,
+    elections: Elections,
     /// The shards whose sessions have ended, and until when the lanes keep their calls for the next leader.
     vacated: BTreeMap<ShardId, Millis>,
     rollbacks_noticed: u64,
@@ -111,6 +113,7 @@ impl<E: Engine> StoreHost<E> {
             delegated: BTreeMap::new(),
             sessions: 0,
             lineage: Lineage::default(),
+            elections: Elections::default(),
             vacated: BTreeMap::new(),
             rollbacks_noticed: 0,
             proposals: Vec::new(),
@@ -286,8 +289,10 @@ impl<E: Engine> StoreHost<E> {
         self.tick_due_at().map_or(rest, |due| rest.min(due.saturating_sub(now)))
     }
 
-    pub fn readings(&self) -> StoreReadings {
-        let groups = self.replicas.status();
+    pub fn readings(&mut self) -> StoreReadings {
+        let (groups, now) = (self.replicas.status(), self.millis());
+        self.elections.observe(now, &groups);
+        let is_leaderless = |copy: &GroupStatus| self.elections.is_leaderless(now, copy.group);
         let count = |test: fn(&GroupStatus) -> bool| groups.iter().filter(|group| test(group)).count() as u64;
         let of_shard = |&group: &ShardId| {
             let parts = self.readings.iter().flat_map(|lane| &lane.shards).filter(|part| part.0 == group);
@@ -343,7 +348,7 @@ impl<E: Engine> StoreHost<E> {
                 .filter(|it| self.steering.is_arriving(it) && is_leaderless(it))
                 .count() as u64,
             recovering: count(|group| group.role == Role::Recovering),
-            leaderless: count(is_leaderless),
+            leaderless: groups.iter().filter(|it| is_leaderless(it)).count() as u64,
             damaged: count(|group| group.damaged),
             backup_age: self.backed_up_at.map(|at| self.millis().saturating_sub_signed(at)),
             stored_bytes: groups.iter().map(|group| group.size_bytes).sum(),
@@ -614,8 +619,4 @@ impl<E: Engine> StoreHost<E> {
 
 fn tell_all(news: &mut [Vec<Item>], item: impl Fn() -> Item) {
     news.iter_mut().for_each(|items| items.push(item()));
-}
-
-fn is_leaderless(copy: &GroupStatus) -> bool {
-    copy.group != CONTROL_GROUP && copy.route.as_ref().is_none_or(|route| route.leader.is_none())
 }
