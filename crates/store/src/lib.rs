@@ -22,6 +22,7 @@ mod http;
 mod http_answer;
 mod keyring;
 mod known_keys;
+mod part;
 mod pinned;
 mod places;
 mod problem;

@@ -27,18 +27,18 @@ pub fn period_of_keys(table: Table) -> Option<Period> {
     table.period().filter(|&period| u32::from(period) % TABLES_PER_PERIOD == 0)
 }
 
-pub struct Aging<Key, Row> {
+pub struct Aging<Key, Row, Owner> {
     /// Its place among [`tables_of`].
     table: usize,
-    family: Family<Key, Row>,
+    family: Family<Key, Row, Owner>,
 }
 
-impl<Key, Row> Aging<Key, Row> {
+impl<Key, Row, Owner> Aging<Key, Row, Owner> {
     pub const fn new(table: usize, tag: u8, kind: &'static str) -> Self {
         Self { table, family: Family::new(Table::History, tag, kind) }
     }
 
-    pub fn of(&self, period: Period) -> Family<Key, Row> {
+    pub fn of(&self, period: Period) -> Family<Key, Row, Owner> {
         Family::new(Table::Period(tables_of(period)[self.table]), self.family.tag, self.family.kind)
     }
 }

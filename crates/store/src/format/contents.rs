@@ -87,8 +87,8 @@ pub struct Contents {
 }
 
 /// The row's own key and its value, if it is of this family.
-pub(crate) fn read<'a, K, R: Row>(
-    family: &Family<K, R>,
+pub(crate) fn read<'a, K, R: Row, O>(
+    family: &Family<K, R, O>,
     row: &'a StoredRow,
 ) -> Result<Option<(&'a [u8], R)>> {
     family.own_key(row.table, &row.key).map(|key| Ok((key, family.decode(&row.value)?))).transpose()

@@ -8,16 +8,16 @@ use tidewell_model::event::EventId;
 use tidewell_model::storage::{Period, Table};
 use tidewell_model::{CodeHash, DocId, Leadership, Name, SpaceHash, Text};
 
-/// The rows of one kind in a space: each a `Row`, under a `Key`.
-pub struct Family<Key, Row> {
+/// The rows of one kind in a space: each a `Row`, under a `Key`. Only the [part](crate::part) `Owner` writes them.
+pub struct Family<Key, Row, Owner> {
     pub table: Table,
     pub tag: u8,
     /// What errors call such a row.
     pub kind: &'static str,
-    types: PhantomData<fn(Key) -> Row>,
+    types: PhantomData<fn(Key, Owner) -> Row>,
 }
 
-impl<Key, Row> Family<Key, Row> {
+impl<Key, Row, Owner> Family<Key, Row, Owner> {
     pub const fn new(table: Table, tag: u8, kind: &'static str) -> Self {
         Self { table, tag, kind, types: PhantomData }
     }

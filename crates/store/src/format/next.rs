@@ -10,7 +10,7 @@ use super::rows::DOCS;
 use super::{Family, NEWEST_FORMAT, Row, whole};
 
 /// `None` if the row is to be written as before.
-pub fn encode<K, R>(version: Version, family: &Family<K, R>, row: &impl Serialize) -> Option<Vec<u8>> {
+pub fn encode<K, R, O>(version: Version, family: &Family<K, R, O>, row: &impl Serialize) -> Option<Vec<u8>> {
     (version >= NEWEST_FORMAT && (family.table, family.tag) == (DOCS.table, DOCS.tag)).then(|| {
         let body = &super::encode(row)[1..];
         [&[NEWEST_FORMAT][..], &xxh3_64(body).to_le_bytes(), body].concat()

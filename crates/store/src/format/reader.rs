@@ -70,7 +70,7 @@ impl Reader<'_> {
         Header::load(&row, |tag| Ok(self.view.get(Table::Spaces, &self.prefix.key(tag, &()))?))
     }
 
-    pub fn get<K: KeyPart, R: Row>(&self, family: &Family<K, R>, key: &K) -> Result<Option<R>> {
+    pub fn get<K: KeyPart, R: Row, O>(&self, family: &Family<K, R, O>, key: &K) -> Result<Option<R>> {
         let bytes = self.view.get(family.table, &self.prefix.key(family.tag, key))?;
         bytes.map(|bytes| family.decode(&bytes)).transpose()
     }
@@ -97,9 +97,9 @@ impl Reader<'_> {
     }
 
     /// Visits each row's own key and its bytes, for as long as `visit` returns true.
-    pub fn scan<K, R>(
+    pub fn scan<K, R, O>(
         &self,
-        family: &Family<K, R>,
+        family: &Family<K, R, O>,
         span: &Span,
         mut visit: impl FnMut(&[u8], &[u8]) -> Result<bool>,
     ) -> Result<()> {
@@ -123,7 +123,7 @@ impl Reader<'_> {
     }
 }
 
-impl<K, R: Row> Family<K, R> {
+impl<K, R: Row, O> Family<K, R, O> {
     pub fn decode(&self, bytes: &[u8]) -> Result<R> {
         check_format(bytes)?;
         try_decode(bytes).ok_or_else(|| self.malformed())

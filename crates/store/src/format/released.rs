@@ -26,7 +26,7 @@ fn unescaped(text: &str) -> Vec<u8> {
 /// The name of a family's table, its tag, and whether it can read some bytes.
 type Kind = (String, Option<u8>, fn(&[u8]) -> bool);
 
-fn kind<K, R: Row>(family: &Family<K, R>) -> Kind {
+fn kind<K, R: Row, O>(family: &Family<K, R, O>) -> Kind {
     (format!("{:?}", family.table), Some(family.tag), |row| decode::<R>(row).is_some())
 }
 

@@ -23,137 +23,158 @@ use tidewell_model::{
 
 use super::{Aging, Family};
 use crate::keyring::KeyId;
+use crate::part;
 
-pub const DOCS: Family<DocId, Versioned> = Family::new(Data, b'd', "document");
-pub const DERIVED: Family<DocId, Versioned> = Family::new(Data, b'v', "derived value");
-pub const INDEXES: Family<DocId, Versioned> = Family::new(Data, b'i', "row of an index");
-pub const GRAPH: Family<DocId, GraphRow> = Family::new(Data, b'g', "graph node");
+pub const DOCS: Family<DocId, Versioned, part::Values> = Family::new(Data, b'd', "document");
+pub const DERIVED: Family<DocId, Versioned, part::Values> = Family::new(Data, b'v', "derived value");
+pub const INDEXES: Family<DocId, Versioned, part::Values> = Family::new(Data, b'i', "row of an index");
+pub const GRAPH: Family<DocId, GraphRow, part::Followed> = Family::new(Data, b'g', "graph node");
 /// A value's gaps that its trigger has yet to handle, oldest first, since it was last told of a change.
-pub const GAPS: Family<GapKey, Vec<EventId>> = Family::new(Data, b'o', "list of gaps");
+pub const GAPS: Family<GapKey, Vec<EventId>, part::Followed> = Family::new(Data, b'o', "list of gaps");
 /// The seq of each document's last write, while the header says [`Notes::Taken`](super::Notes).
-pub const NOTES: Family<DocId, Seq> = Family::new(Data, b'a', "note of a write");
+pub const NOTES: Family<DocId, Seq, part::Followed> = Family::new(Data, b'a', "note of a write");
 /// The same for programs. From version 5.
-pub const NOTED_DEPLOYS: Family<Name, Seq> = Family::new(Data, b'Y', "note of a deploy");
+pub const NOTED_DEPLOYS: Family<Name, Seq, part::Followed> = Family::new(Data, b'Y', "note of a deploy");
 /// The deploy of each value that its own program follows, until that value is first stored. From version 5.
-pub const BIRTHS: Family<DocId, Seq> = Family::new(Data, b'B', "note of a new value");
+pub const BIRTHS: Family<DocId, Seq, part::Followed> = Family::new(Data, b'B', "note of a new value");
 /// Only format 3 wrote these. They are swept with the notes.
-pub const RETIRED_LISTS: Family<Seq, Vec<(DocId, DocId)>> = Family::new(Data, b'b', "list of current values");
+pub const RETIRED_LISTS: Family<Seq, Vec<(DocId, DocId)>, part::Followed> =
+    Family::new(Data, b'b', "list of current values");
 /// It counts only while the header says `Joining`.
-pub const JOINING: Family<(), Joining> = Family::new(Data, b'j', "list of new triggers");
+pub const JOINING: Family<(), Joining, part::Followed> = Family::new(Data, b'j', "list of new triggers");
 /// Read these through [`Reader::program`](super::Reader::program) or its like, which add the last upgrade.
-pub const PROGRAMS: Family<Name, Installed> = Family::new(Data, b'p', "program");
-pub const UPGRADES: Family<Name, Upgraded> = Family::new(Data, b'q', "program");
+pub const PROGRAMS: Family<Name, Installed, part::Programs> = Family::new(Data, b'p', "program");
+pub const UPGRADES: Family<Name, Upgraded, part::Programs> = Family::new(Data, b'q', "program");
 /// Each counts as a use of its code.
-pub const PREVIOUS: Family<Name, Previous> = Family::new(Data, b'P', "program's previous version");
+pub const PREVIOUS: Family<Name, Previous, part::Programs> =
+    Family::new(Data, b'P', "program's previous version");
 /// The last bounds of the last program to be removed under each name, if it had any. From version 5.
-pub const REMOVED_CONFINED: Family<Name, Bounds> = Family::new(Data, b'X', "note of a removed program");
+pub const REMOVED_CONFINED: Family<Name, Bounds, part::Programs> =
+    Family::new(Data, b'X', "note of a removed program");
 /// The `acceptFrom` of the last program to be removed under each name. From version 5.
-pub const REMOVED: Family<Name, Vec<Text>> = Family::new(Data, b'S', "note of a removed program");
+pub const REMOVED: Family<Name, Vec<Text>, part::Programs> =
+    Family::new(Data, b'S', "note of a removed program");
 /// By a removed program's successor and a target: the seq of its first deploy, and the number of its first letter there
 /// that asked for a reply. From version 5.
-pub const FIRST_QUESTIONS: Family<(Name, Name), (Seq, u64)> =
+pub const FIRST_QUESTIONS: Family<(Name, Name), (Seq, u64), part::Programs> =
     Family::new(Data, b'Q', "note of a program's sends");
-pub const CODE: Family<CodeHash, Arc<Code>> = Family::new(Data, b'c', "source");
-pub const CODE_USES: Family<CodeHash, CodeUse> = Family::new(Data, b'u', "count of a source's programs");
+pub const CODE: Family<CodeHash, Arc<Code>, part::Programs> = Family::new(Data, b'c', "source");
+pub const CODE_USES: Family<CodeHash, CodeUse, part::Programs> =
+    Family::new(Data, b'u', "count of a source's programs");
 /// By source.
-pub const MARKS: Family<Name, Mark> = Family::new(Data, b'm', "delivery mark");
+pub const MARKS: Family<Name, Mark, part::Inbox> = Family::new(Data, b'm', "delivery mark");
 /// The last number taken, by source and leadership, for those that the source's mark has no more room for.
-pub const OLD_MARKS: Family<(Name, u64), u64> = Family::new(Data, b'l', "delivery mark");
+pub const OLD_MARKS: Family<(Name, u64), u64, part::Inbox> = Family::new(Data, b'l', "delivery mark");
 /// By target.
-pub const OUTBOX_ENDS: Family<Name, OutboxEnds> = Family::new(Data, b's', "outbox counter");
+pub const OUTBOX_ENDS: Family<Name, OutboxEnds, part::Outbox> = Family::new(Data, b's', "outbox counter");
 /// By target: its outbox rows up to this number are set aside. From version 5.
-pub const OUTBOX_FLOORS: Family<Name, u64> = Family::new(Data, b'W', "floor of an outbox");
+pub const OUTBOX_FLOORS: Family<Name, u64, part::Outbox> = Family::new(Data, b'W', "floor of an outbox");
 /// The outbox rows that are set aside, and may have arrived. From version 5.
-pub const IN_DOUBT: Family<(Name, u64), ()> = Family::new(Data, b'G', "note of an effect in doubt");
+pub const IN_DOUBT: Family<(Name, u64), (), part::Outbox> =
+    Family::new(Data, b'G', "note of an effect in doubt");
 /// By the name of the space that was deleted. From version 5.
-pub const FAREWELLS: Family<Name, Farewell> = Family::new(Data, b'F', "note of a target's deletion");
+pub const FAREWELLS: Family<Name, Farewell, part::Outbox> =
+    Family::new(Data, b'F', "note of a target's deletion");
 /// From version 5.
-pub const VACATED: Family<(), Vacated> = Family::new(Data, b'D', "time of a deletion");
-pub const FAILURES: Family<u64, FailureRow> = Family::new(Data, b'f', "failure");
-pub const FAILURE_NUMBERS: Family<EventId, u64> = Family::new(Data, b'n', "failure's number");
+pub const VACATED: Family<(), Vacated, part::Inbox> = Family::new(Data, b'D', "time of a deletion");
+pub const FAILURES: Family<u64, FailureRow, part::Failures> = Family::new(Data, b'f', "failure");
+pub const FAILURE_NUMBERS: Family<EventId, u64, part::Failures> = Family::new(Data, b'n', "failure's number");
 /// Those of listed failures and their pending retries. From version 5.
-pub const SEEDS: Family<EventId, KeptSeed> = Family::new(Data, b'E', "event's seed");
+pub const SEEDS: Family<EventId, KeptSeed, part::Failures> = Family::new(Data, b'E', "event's seed");
 /// By program, then [`timer_name`].
-pub const TIMER_KEYS: Family<(Name, (u8, Text)), NamedTimer> =
+pub const TIMER_KEYS: Family<(Name, (u8, Text)), NamedTimer, part::Timers> =
     Family::new(Data, b'k', "key of a delayed send");
 /// By program.
-pub const ORPHANS: Family<Name, Orphans> = Family::new(Data, b'r', "note of a removed program's timers");
+pub const ORPHANS: Family<Name, Orphans, part::Timers> =
+    Family::new(Data, b'r', "note of a removed program's timers");
 /// By program and stream.
-pub const TICK_KEYS: Family<(Name, Name), TickKey> = Family::new(Data, b't', "key of a schedule");
-pub const SECRETS: Family<Name, StoredSecret> = Family::new(Data, b'w', "secret");
+pub const TICK_KEYS: Family<(Name, Name), TickKey, part::Schedules> =
+    Family::new(Data, b't', "key of a schedule");
+pub const SECRETS: Family<Name, StoredSecret, part::Secrets> = Family::new(Data, b'w', "secret");
 /// The keys of the keyed hashes that the space has stored.
-pub const FINGERPRINT_KEYS: Family<(), Vec<StoredSecret>> = Family::new(Data, b'h', "keys of fingerprints");
+pub const FINGERPRINT_KEYS: Family<(), Vec<StoredSecret>, part::Keys> =
+    Family::new(Data, b'h', "keys of fingerprints");
 /// By the digest of the idempotency key of a request that began or joined a deletion.
-pub const DELETION_KEYS: Family<[u8; 16], NextTenant> = Family::new(Data, b'y', "key of a deletion");
+pub const DELETION_KEYS: Family<[u8; 16], NextTenant, part::Deletion> =
+    Family::new(Data, b'y', "key of a deletion");
 /// Only a name that an earlier format deleted needs these. By the second that a token named as its issue before
 /// that had come: the space's seq then, or 0 if it was refused.
-pub const EARLY_TOKENS: Family<u64, Seq> = Family::new(Data, b'e', "record of a token");
-pub const SIZE: Family<(), Size> = Family::new(Data, b'z', "size of a space");
+pub const EARLY_TOKENS: Family<u64, Seq, part::Life> = Family::new(Data, b'e', "record of a token");
+pub const SIZE: Family<(), Size, part::Quota> = Family::new(Data, b'z', "size of a space");
 /// Only a full space needs it. From version 5.
-pub const OVERDRAWN: Family<(), Overdrawn> = Family::new(Data, b'O', "allowance of a full space");
+pub const OVERDRAWN: Family<(), Overdrawn, part::Quota> =
+    Family::new(Data, b'O', "allowance of a full space");
 /// Only a space that is nearly full has these two. From version 5.
-pub const BURDEN: Family<(), Burden> = Family::new(Data, b'V', "size of confined programs' events");
-pub const CUT_OFF: Family<(), CutOff> = Family::new(Data, b'C', "list of programs that are cut off");
+pub const BURDEN: Family<(), Burden, part::Quota> =
+    Family::new(Data, b'V', "size of confined programs' events");
+pub const CUT_OFF: Family<(), CutOff, part::Quota> =
+    Family::new(Data, b'C', "list of programs that are cut off");
 /// The same, from version 6.
-pub const HEAVY: Family<(), Heavy> = Family::new(Data, b'H', "list of heavy accounts");
-pub const FAULTS: Family<(), Vec<Fault>> = Family::new(Data, b'x', "list of injected faults");
+pub const HEAVY: Family<(), Heavy, part::Quota> = Family::new(Data, b'H', "list of heavy accounts");
+pub const FAULTS: Family<(), Vec<Fault>, part::Commits> = Family::new(Data, b'x', "list of injected faults");
 
-pub const EVENTS: Family<Seq, Event> = Family::new(Queues, b'e', "event");
-pub const CHANGES: Family<Seq, Change> = Family::new(Queues, b'c', "change");
+pub const EVENTS: Family<Seq, Event, part::Queue> = Family::new(Queues, b'e', "event");
+pub const CHANGES: Family<Seq, Change, part::Changes> = Family::new(Queues, b'c', "change");
 /// By the number of their commit, and their place in it.
-pub const DEFERRED_CHANGES: Family<(u64, u64), ValueChange> = Family::new(Queues, b'd', "deferred change");
+pub const DEFERRED_CHANGES: Family<(u64, u64), ValueChange, part::Triggers> =
+    Family::new(Queues, b'd', "deferred change");
 /// By that number: the programs and prefixes that are to be told.
-pub const DEFERRED_TRIGGERS: Family<u64, Vec<(Name, Vec<Text>)>> =
+pub const DEFERRED_TRIGGERS: Family<u64, Vec<(Name, Vec<Text>)>, part::Triggers> =
     Family::new(Queues, b'g', "list of deferred triggers");
 /// By the same number. From version 5.
-pub const DEFERRED_TURNS: Family<u64, DeferredTurn> = Family::new(Queues, b'T', "note of deferred events");
+pub const DEFERRED_TURNS: Family<u64, DeferredTurn, part::Triggers> =
+    Family::new(Queues, b'T', "note of deferred events");
 /// How many events are left to be made of those, by program.
-pub const OWED_EVENTS: Family<(), BTreeMap<Name, u64>> =
+pub const OWED_EVENTS: Family<(), BTreeMap<Name, u64>, part::Triggers> =
     Family::new(Queues, b'n', "count of deferred events");
 /// By target and number.
-pub const OUTBOX: Family<(Name, u64), OutboxRow> = Family::new(Queues, b'o', "outbox row");
-pub const TIMERS: Family<TimerKey, Timer> = Family::new(Queues, b't', "delayed send");
+pub const OUTBOX: Family<(Name, u64), OutboxRow, part::Outbox> = Family::new(Queues, b'o', "outbox row");
+pub const TIMERS: Family<TimerKey, Timer, part::Timers> = Family::new(Queues, b't', "delayed send");
 /// By the seq in the id of the marker that they wait for, and their order behind it.
-pub const DUE_TIMERS: Family<(Seq, u64), DueTimer> = Family::new(Queues, b'u', "delayed send that is due");
+pub const DUE_TIMERS: Family<(Seq, u64), DueTimer, part::Timers> =
+    Family::new(Queues, b'u', "delayed send that is due");
 /// By when to look at it, which is when it is due unless it has to wait, and its schedule's number.
-pub const TICKS: Family<(UnixMs, u64), Tick> = Family::new(Queues, b's', "schedule");
-pub const REQUESTS: Family<RequestKey, PendingRequest> = Family::new(Queues, b'h', "HTTP request");
+pub const TICKS: Family<(UnixMs, u64), Tick, part::Schedules> = Family::new(Queues, b's', "schedule");
+pub const REQUESTS: Family<RequestKey, PendingRequest, part::Requests> =
+    Family::new(Queues, b'h', "HTTP request");
 /// By a request's seq: the values of secrets that its attempts have carried.
-pub const CARRIED: Family<Seq, Vec<StoredSecret>> =
+pub const CARRIED: Family<Seq, Vec<StoredSecret>, part::Secrets> =
     Family::new(Queues, b'w', "record of a request's secrets");
 
 /// By a digest of the user's name and the key.
-pub const KEYS: Aging<[u8; 16], KeyUse> = Aging::new(0, b'k', "idempotency key");
+pub const KEYS: Aging<[u8; 16], KeyUse, part::Keys> = Aging::new(0, b'k', "idempotency key");
 /// All that a deletion leaves of those.
-pub const FORMER_KEYS: Aging<[u8; 16], ()> = Aging::new(0, b'f', "idempotency key");
-pub const OUTCOMES: Aging<super::ShortId, Conclusion> = Aging::new(1, b'o', "outcome");
+pub const FORMER_KEYS: Aging<[u8; 16], (), part::Deletion> = Aging::new(0, b'f', "idempotency key");
+pub const OUTCOMES: Aging<super::ShortId, Conclusion, part::Outcomes> = Aging::new(1, b'o', "outcome");
 /// Those of formats 2 and 3, which are read where they lie.
-pub const OLD_OUTCOMES: Aging<EventId, Conclusion> = Aging::new(1, b'r', "outcome");
+pub const OLD_OUTCOMES: Aging<EventId, Conclusion, part::Outcomes> = Aging::new(1, b'r', "outcome");
 
 /// Those in which the space has keys or outcomes.
-pub const PERIODS: Family<Period, ()> = Family::new(History, b'p', "period");
+pub const PERIODS: Family<Period, (), part::Expiry> = Family::new(History, b'p', "period");
 /// Those of format 1, by the length of the user's name, that name, and the key.
-pub const STAMPED_KEYS: Family<(u16, (Text, Text)), (Millis, KeyUse)> =
+pub const STAMPED_KEYS: Family<(u16, (Text, Text)), (Millis, KeyUse), part::Keys> =
     Family::new(History, b'k', "idempotency key");
 /// By a digest of the hook and its delivery's key.
-pub const HOOK_KEYS: Family<[u8; 16], HookKey> = Family::new(History, b'h', "key of a webhook");
+pub const HOOK_KEYS: Family<[u8; 16], HookKey, part::Posts> = Family::new(History, b'h', "key of a webhook");
 /// The same digests, after the reading of the age clock at which each was stored.
-pub const HOOK_KEY_AGES: Family<(Millis, [u8; 16]), ()> = Family::new(History, b'o', "key of a webhook");
+pub const HOOK_KEY_AGES: Family<(Millis, [u8; 16]), (), part::Posts> =
+    Family::new(History, b'o', "key of a webhook");
 /// Retries that are pending, and the outcomes of format 1.
-pub const RECEIPTS: Family<EventId, Receipt> = Family::new(History, b'r', "outcome");
+pub const RECEIPTS: Family<EventId, Receipt, part::Outcomes> = Family::new(History, b'r', "outcome");
 /// By a line's number modulo [`LOG_LINES`].
-pub const LOGS: Family<u64, LogEntry> = Family::new(History, b'l', "log line");
+pub const LOGS: Family<u64, LogEntry, part::Logs> = Family::new(History, b'l', "log line");
 /// By number: those that a confined program has pushed out of that ring. From version 5.
-pub const SPARED_LOGS: Family<u64, LogEntry> = Family::new(History, b'L', "log line");
+pub const SPARED_LOGS: Family<u64, LogEntry, part::Logs> = Family::new(History, b'L', "log line");
 /// Their numbers, by program, oldest first.
-pub const SPARED_NUMBERS: Family<Name, Vec<u64>> = Family::new(History, b'N', "list of log lines");
+pub const SPARED_NUMBERS: Family<Name, Vec<u64>, part::Logs> =
+    Family::new(History, b'N', "list of log lines");
 
 impl super::Row for Vec<u64> {}
 
 pub const LOG_LINES: u64 = 1_000;
 
 /// Where the value with this id, or those under this prefix, lie.
-pub fn values_of(id: &str) -> &'static Family<DocId, Versioned> {
+pub fn values_of(id: &str) -> &'static Family<DocId, Versioned, part::Values> {
     if id.starts_with('@') { &DERIVED } else { &DOCS }
 }
 

@@ -6,11 +6,13 @@ use tidewell_model::usage::{Counts, HOUR, Hour};
 use tidewell_model::{ApiError, Epoch, Millis, Name, Seq, Tenant, Text, UnixMs};
 
 use super::{Family, Reader, Row, Span, decode};
+use crate::part;
 use crate::problem::Result;
 
 /// By their place, from 0. Those beyond the header's count have been folded, and wait to be overwritten.
-pub const REPORTS: Family<u64, (SheetKey, Sheet)> = Family::new(Table::Data, b'R', "report of usage");
-pub const HOURS: Family<SheetKey, Sheet> = Family::new(Table::Data, b'U', "hour of usage");
+pub const REPORTS: Family<u64, (SheetKey, Sheet), part::Usage> =
+    Family::new(Table::Data, b'R', "report of usage");
+pub const HOURS: Family<SheetKey, Sheet, part::Usage> = Family::new(Table::Data, b'U', "hour of usage");
 
 const HOURS_KEPT: Hour = 35 * 24;
 /// So that a space is not written to each hour, long after its last use.

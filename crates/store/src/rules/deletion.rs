@@ -14,7 +14,7 @@ use tidewell_model::{ErrorCode, HashSet, Name, Seq, Tenant, Text, mark};
 use super::effects::outbox::target_and_number;
 use super::events::idempotency::Claim;
 use super::events::queue::is_for_a_row;
-use super::{Cache, Edit, check_tenant};
+use super::{Edit, check_tenant};
 use crate::format::rows::{
     DELETION_KEYS, EARLY_TOKENS, EVENTS, FAILURES, FINGERPRINT_KEYS, FORMER_KEYS, FailureRow, Installed,
     KEYS, MARKS, NextTenant, OLD_MARKS, OUTBOX, OUTBOX_ENDS, OUTBOX_FLOORS, OutboxEnds, PERIODS, PROGRAMS,
@@ -24,6 +24,7 @@ use crate::format::usage::{UsagePart, is_usage};
 use crate::format::{
     ColdParts, Deletion, Header, HotPart, LifePart, Secrets, Stage, decode, name_in, successor, tables_of,
 };
+use crate::part;
 use crate::problem::{Problem, Result, absent_if_malformed};
 
 const ROWS_PER_STEP: usize = 2_000;
@@ -45,7 +46,7 @@ pub fn being_deleted(space: &Name) -> Problem {
     Problem::not_found(format!("the space {space:?} is being deleted"))
 }
 
-impl Edit<'_> {
+impl Edit<'_, part::Deletion> {
     /// Begins a deletion or joins one, and returns the tenant that follows it. Its key keeps that answer for good.
     pub fn ask_for_deletion(
         &mut self,
@@ -59,7 +60,7 @@ impl Edit<'_> {
                 return Ok(next);
             }
             match self.header.cold.life.deletion.and_then(|last| last.key) {
-                Some(hash) if self.is_keyed_hash(hash, key.as_bytes())? => return Ok(0),
+                Some(hash) if self.keys().is_keyed_hash(hash, key.as_bytes())? => return Ok(0),
                 _ => self.check_is_young(claim)?,
             }
         }
@@ -84,7 +85,7 @@ impl Edit<'_> {
 
     fn begin_deletion(&mut self) {
         mark!("a deletion begins");
-        self.close_account();
+        self.usage().close_account();
         let (seq, old, mut cold) = (self.next_seq(), &self.header.cold, ColdParts::default());
         let key = old.life.deletion.and_then(|last| last.key);
         cold.life.deletion = Some(Deletion { stage: Stage::Erasing, seq, key, tenant: seq, tokens_from: 0 });
@@ -96,15 +97,15 @@ impl Edit<'_> {
         cold.trouble.last_failure = old.trouble.last_failure;
         let HotPart { epoch, outbox_rows, last_log, age, .. } = self.header.hot;
         let hot = HotPart { seq, epoch, change_floor: seq, outbox_rows, last_log, age, ..HotPart::default() };
-        self.header = Header::new(hot, cold);
-        *self.cache = Cache::default();
+        *self.header.whole_mut() = Header::new(hot, cold);
+        self.cache.clear();
     }
 
     /// Erases some rows of one table. After the last it lets the outbox drain.
     pub fn erase(&mut self, Erasure { at, mut told }: Erasure) -> Result<Erasure> {
         // Queues come first, since their events add to the outbox. Periods come last and in order, as some may expire.
         let mut tables = vec![Table::Queues, Table::Data, Table::History];
-        tables.extend(self.periods()?.into_iter().rev().flat_map(tables_of).map(Table::Period));
+        tables.extend(self.expiry().periods()?.into_iter().rev().flat_map(tables_of).map(Table::Period));
         let prefix = self.stored.prefix.bytes();
         let (table, start) = at.unwrap_or((Table::Queues, prefix.to_vec()));
         // The outbox has steps of its own, since its rows can be named, and so deleted, unread.
@@ -132,7 +133,7 @@ impl Edit<'_> {
                 if farewells == FAREWELLS_PER_STEP {
                     return Ok(Erasure { at: Some((table, key.clone())), told });
                 }
-                self.bid_farewell(&partner)?;
+                self.outbox().bid_farewell(&partner)?;
                 told.insert(partner);
                 farewells += 1;
             }
@@ -154,7 +155,7 @@ impl Edit<'_> {
         };
         if next.is_none() {
             self.enter_stage(Stage::Draining);
-            *self.cache = Cache::default();
+            self.cache.clear();
         }
         Ok(Erasure { at: next.map(|&next| (next, prefix.to_vec())), told })
     }
@@ -185,7 +186,7 @@ impl Edit<'_> {
         let is = |family_table, family_tag| (table, tag) == (family_table, Some(&family_tag));
         if is(OUTBOX_ENDS.table, OUTBOX_ENDS.tag) {
             if let Some((target, ends)) = own_key.and_then(name_in).zip(decode::<OutboxEnds>(row)) {
-                self.set_outbox_ends(&target, OutboxEnds { disowned: ends.last.number, ..ends });
+                self.outbox().set_outbox_ends(&target, OutboxEnds { disowned: ends.last.number, ..ends });
             }
             return Ok(());
         }
@@ -194,14 +195,14 @@ impl Edit<'_> {
             && let Some(Installed { program, .. }) = decode(row)
             && program.accept_from.iter().any(|entry| entry == "*")
         {
-            self.outlast_strangers_letters();
+            self.inbox().outlast_strangers_letters();
         }
         let is_mark = is(MARKS.table, MARKS.tag) || is(OLD_MARKS.table, OLD_MARKS.tag);
         let effect = own_key.filter(|_| is(OUTBOX.table, OUTBOX.tag));
         if let Some(key) = effect {
             if self.stored.is_set_aside(key)? {
                 let (target, number) = target_and_number(key)?;
-                self.give_up_effect(&target, number, true)?;
+                self.outbox().give_up_effect(&target, number, true)?;
             }
             return Ok(());
         }
@@ -210,7 +211,7 @@ impl Edit<'_> {
             && let Some(FailureRow { failure, .. }) = decode(row)
             && let (EventId::Effect { target, place, .. }, true) = (&failure.id, is_for_a_row(&failure))
         {
-            self.give_up_effect(target, place.number, true)?;
+            self.outbox().give_up_effect(target, place.number, true)?;
         }
         if is_mark || is(OUTBOX_FLOORS.table, OUTBOX_FLOORS.tag) || is(PERIODS.table, PERIODS.tag) {
             return Ok(());
@@ -232,7 +233,7 @@ impl Edit<'_> {
                 return Ok(());
             }
             if let Some(digest) = own_key.filter(|_| is(keys.table, keys.tag)) {
-                self.put_scanned(&former, digest, &());
+                self.put_foreign(&former, digest, &());
             }
         }
         if is(EVENTS.table, EVENTS.tag)
@@ -240,7 +241,7 @@ impl Edit<'_> {
         {
             self.return_to_sender(event)?;
         }
-        self.writes.push(table, |text| text.extend_from_slice(key), None::<(_, &())>);
+        self.write_encoded(table, &key[self.stored.prefix.bytes().len()..], &[]);
         Ok(())
     }
 
@@ -257,24 +258,27 @@ impl Edit<'_> {
         }
         let letter = Letter { tenant: None, program, stream, payload, reply_to };
         let reason = format!("the space {:?} was deleted before it handled the effect", self.space());
-        self.send(
-            space,
-            hops.through_send(),
-            cause,
-            Parcel::Bounce { place, sender: sender.clone(), attempt, letter, reason },
-        )
-        .map(drop)
+        self.outbox()
+            .send(
+                space,
+                hops.through_send(),
+                cause,
+                Parcel::Bounce { place, sender: sender.clone(), attempt, letter, reason },
+            )
+            .map(drop)
     }
 
     /// Bounces that were made later are not waited for, since a sender may never stop.
     pub fn complete_deletion_if_drained(&mut self) -> Result<()> {
         for head in self.stored.outbox_heads(None) {
             let (target, first) = head?;
-            if absent_if_malformed(self.outbox_ends(&target))?.is_some_and(|ends| first <= ends.disowned) {
+            if absent_if_malformed(self.outbox().outbox_ends(&target))?
+                .is_some_and(|ends| first <= ends.disowned)
+            {
                 return Ok(());
             }
         }
-        if self.vacate()? {
+        if self.inbox().vacate()? {
             mark!("a deletion completes");
             self.enter_stage(Stage::Complete);
         }
@@ -282,7 +286,7 @@ impl Edit<'_> {
     }
 
     fn enter_stage(&mut self, stage: Stage) {
-        self.header.cold.life.deletion =
+        *self.header.deletion_mut() =
             self.header.cold.life.deletion.map(|deletion| Deletion { stage, ..deletion });
     }
 
@@ -303,7 +307,7 @@ impl Edit<'_> {
             | Parcel::GivenUp { .. }
             | Parcel::LetterOfTenant { .. } => return Ok(false),
         };
-        let disowned = self.outbox_ends(source)?.unwrap_or(self.first_outbox_ends()).disowned;
+        let disowned = self.outbox().outbox_ends(source)?.unwrap_or(self.first_outbox_ends()).disowned;
         Ok(self.header.is_being_deleted() || (disowned > 0 && number <= disowned))
     }
 }

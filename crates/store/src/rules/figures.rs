@@ -8,15 +8,16 @@ use super::Edit;
 use crate::format::index_errors::is_index_error;
 use crate::format::rows::{DERIVED, FAILURES, INDEXES};
 use crate::format::{Span, decode};
+use crate::part;
 use crate::problem::{Result, absent_if_malformed};
 
-impl Edit<'_> {
+impl Edit<'_, part::Values> {
     /// Comes before a derived value is written or removed. It reads nothing in a space without errors.
     pub(super) fn count_derived_error(&mut self, id: &DocId, is_error: bool) -> Result<()> {
         let was_error = self.header.cold.trouble.derived_errors > 0
             && absent_if_malformed(self.get(&DERIVED, id))?.is_some_and(|old| old.value.is_err());
         if is_error != was_error {
-            let errors = &mut self.header.cold.trouble.derived_errors;
+            let errors = self.header.derived_errors_mut();
             *errors = *errors + u64::from(is_error) - u64::from(was_error);
         }
         Ok(())
@@ -27,7 +28,7 @@ impl Edit<'_> {
         if is_index_error(row) {
             let count = self.header.cold.trouble.index_errors;
             let existed = count > 0 && absent_if_malformed(self.get(&INDEXES, row))?.is_some();
-            self.header.cold.trouble.index_errors = count + u64::from(exists) - u64::from(existed);
+            *self.header.index_errors_mut() = count + u64::from(exists) - u64::from(existed);
         }
         Ok(())
     }
@@ -42,8 +43,8 @@ impl Edit<'_> {
     }
 
     pub fn refresh_figures(&mut self) -> Result<()> {
-        self.recount_if_outdated()?;
-        if !std::mem::take(&mut self.header.cold.trouble.failures_uncounted) {
+        self.quota().recount_if_outdated()?;
+        if !std::mem::take(self.header.failures_uncounted_mut()) {
             return Ok(());
         }
         let (mut listed, mut errors) = (0, 0);
@@ -55,9 +56,8 @@ impl Edit<'_> {
             errors += u64::from(decode::<Versioned>(row).is_some_and(|it| it.value.is_err()));
             Ok(true)
         })?;
-        (self.header.cold.trouble.listed_failures, self.header.cold.trouble.derived_errors) =
-            (listed, errors);
-        self.header.cold.trouble.index_errors = self.stored.count_index_errors()?;
+        (*self.header.listed_failures_mut(), *self.header.derived_errors_mut()) = (listed, errors);
+        *self.header.index_errors_mut() = self.stored.count_index_errors()?;
         Ok(())
     }
 }

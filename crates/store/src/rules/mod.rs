@@ -1,6 +1,7 @@
-//! What each request does to one space. Every rule is a method of [`Edit`].
+//! What each request does to one space.
 //!
-//! The rules are in `events`, `effects` and `direct`. All stand on `edit`, `writes`, `cache`, `room` and `rollback`.
+//! Every rule is a method of [`Edit`], and belongs to one [part](crate::part). It may read the whole space, but it changes
+//! only what its part owns, and asks other parts for the rest. `edit/parts.rs` lists that, and the compiler holds it.
 
 mod cache;
 mod deletion;
@@ -10,12 +11,13 @@ mod effects;
 mod events;
 mod figures;
 mod partners;
+
 mod restore;
 mod rollback;
 mod room;
 mod tenancy;
 mod usage;
-mod writes;
+mod values;
 
 pub use self::events::idempotency::Claim;
 pub use cache::Cache;

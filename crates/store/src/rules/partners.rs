@@ -5,6 +5,7 @@
 
 use tidewell_model::{HashMap, HashSet, Name, mark};
 
+use super::edit::Lent;
 use super::{Cache, Edit};
 use crate::format::{Family, Row, Span, name_in};
 use crate::problem::Result;
@@ -78,14 +79,14 @@ impl<T> Partners<T> {
     }
 }
 
-impl Edit<'_> {
+impl<P> Edit<'_, P> {
     pub(super) fn row_of_partner<T: Row + Clone>(
         &mut self,
-        family: &Family<Name, T>,
-        part: fn(&mut Cache) -> &mut Partners<T>,
+        family: &Family<Name, T, P>,
+        part: for<'c> fn(&'c mut Lent<&mut Cache, P>) -> &'c mut Partners<T>,
         partner: &Name,
     ) -> Result<Option<T>> {
-        let known = part(self.cache);
+        let known = part(&mut self.cache);
         if let Some(row) = known.rows.get(partner) {
             return Ok(Some(row.clone()));
         }
@@ -94,7 +95,7 @@ impl Edit<'_> {
             return Ok(None);
         }
         let row = self.get(family, partner)?;
-        let known = part(self.cache);
+        let known = part(&mut self.cache);
         known.misses += u8::from(row.is_none());
         if known.misses < MISSES_PER_STEP {
             return Ok(row);

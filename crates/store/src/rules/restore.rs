@@ -7,13 +7,14 @@ use tidewell_model::backup::{RestoreStep, Restoring, StoredRow, found};
 use tidewell_model::storage::Table;
 use tidewell_model::{ErrorCode, Millis, Name, Seq, Text};
 
+use super::Edit;
 use super::events::idempotency::Claim;
-use super::{Cache, Edit};
 use crate::format::contents::secrets_in;
 use crate::format::rows::{
     DOCS, FAULTS, HOOK_KEY_AGES, HOOK_KEYS, PERIODS, PROGRAMS, RECEIPTS, SIZE, STAMPED_KEYS,
 };
 use crate::format::{ColdParts, Deletion, ExpiryPart, Family, Header, Span, decode, decode_start, tables_of};
+use crate::part;
 use crate::problem::{Problem, Result};
 
 pub(super) fn refusal(space: &Name, reason: &str) -> Problem {
@@ -25,14 +26,25 @@ pub(super) fn claim_of(run: u64, step: &str) -> Claim {
     Claim::bare(&format!("restore {run} {step}").into())
 }
 
-impl Edit<'_> {
+impl<P> Edit<'_, P> {
+    pub(super) fn has_any<K, R, O>(&self, family: &Family<K, R, O>) -> Result<bool> {
+        let mut has_any = false;
+        self.stored.scan(family, &Span::all(), |_, _| {
+            has_any = true;
+            Ok(false)
+        })?;
+        Ok(has_any)
+    }
+}
+
+impl Edit<'_, part::Restore> {
     /// See [`Self::put_back`] for the answer, and for `searched`.
-    pub fn restore(&mut self, backup: u64, step: RestoreStep, searched: &mut Seq) -> Result<Option<Text>> {
+    pub fn take_step(&mut self, backup: u64, step: RestoreStep, searched: &mut Seq) -> Result<Option<Text>> {
         let is_sealed = self.header.cold.life.restoring == Some(Restoring::Sealed(backup));
         let is_begun = is_sealed || self.header.cold.life.restoring == Some(Restoring::Begun(backup));
         // A name that has only keys looks blank even once it is open.
         let opening = claim_of(backup, "whole");
-        let was_opened = self.header.has_only_keys() && self.earlier_answer(Some(&opening))?.is_some();
+        let was_opened = self.header.has_only_keys() && self.keys().earlier_answer(Some(&opening))?.is_some();
         let is_vacant = is_begun || self.header.is_blank() && !was_opened;
         let is_open = !is_vacant && !self.header.is_stand_in();
         let not_empty = |space| refusal(space, "is not empty, and a backup goes only into an empty cluster");
@@ -52,23 +64,21 @@ impl Edit<'_> {
                 _ => self.check_secrets(row),
             })?,
             RestoreStep::Begin if !is_vacant => return Err(not_empty(self.space())),
-            RestoreStep::Begin => _ = self.header.cold.life.restoring.get_or_insert(Restoring::Begun(backup)),
+            RestoreStep::Begin => _ = self.header.restoring_mut().get_or_insert(Restoring::Begun(backup)),
             RestoreStep::Write(rows) if is_begun => {
                 self.check_disk()?;
                 for row in &rows {
                     match HOOK_KEYS.own_key(row.table, &row.key) {
-                        Some(key) => self.restore_hook_key(key, &row.value)?,
+                        Some(key) => self.posts().restore_hook_key(key, &row.value)?,
                         None => self.restore_row(row),
                     }
                 }
             }
-            RestoreStep::Seal if is_begun => {
-                self.header.cold.life.restoring = Some(Restoring::Sealed(backup))
-            }
+            RestoreStep::Seal if is_begun => *self.header.restoring_mut() = Some(Restoring::Sealed(backup)),
             RestoreStep::Open(header) if is_sealed => {
                 self.open(self.saved_header(&header)?)?;
                 if self.header.has_only_keys() {
-                    self.remember_answer(Some(opening), Ok(0));
+                    self.keys().remember_answer(Some(opening), Ok(0));
                 }
             }
             // A repeat.
@@ -78,15 +88,6 @@ impl Edit<'_> {
             }
         }
         Ok(None)
-    }
-
-    pub(super) fn has_any<K, R>(&self, family: &Family<K, R>) -> Result<bool> {
-        let mut has_any = false;
-        self.stored.scan(family, &Span::all(), |_, _| {
-            has_any = true;
-            Ok(false)
-        })?;
-        Ok(has_any)
     }
 
     /// Retryable, since a compaction that has fallen behind the restore soon makes room.
@@ -131,7 +132,8 @@ impl Edit<'_> {
             // Periods go by the old shard's age clock, so their rows begin their retention anew. A key may be from
             // up to one retention in the future.
             Table::Period(old) => {
-                let period = self.enter_period(self.setting.retention);
+                let delay = self.setting.retention;
+                let period = self.expiry().enter_period(delay);
                 Table::Period(tables_of(period)[usize::from(u32::from(old) % 2 == 1)])
             }
             // These are written anew along the way.
@@ -152,7 +154,7 @@ impl Edit<'_> {
                 }
                 None => &value[..],
             };
-        self.writes.push_encoded(table, [self.stored.prefix.bytes(), key], value);
+        self.write_encoded(table, key, value);
     }
 
     /// Clients may hold versions that were given out after the backup, by its cluster or by another restore of it.
@@ -185,8 +187,8 @@ impl Edit<'_> {
             oldest_hook_key: own.oldest_hook_key,
         };
         setup.has_faults = false;
-        self.header = saved;
-        *self.cache = Cache::default();
-        self.revoke()
+        *self.header.whole_mut() = saved;
+        self.cache.clear();
+        self.lease().revoke()
     }
 }

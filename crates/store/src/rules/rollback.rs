@@ -11,30 +11,33 @@ use tidewell_model::{Cause, Name, Seq, mark};
 use super::Edit;
 use crate::format::rows::{OUTBOX_ENDS, OutboxEnds};
 use crate::format::{Span, decode, name_in};
+use crate::part;
 use crate::problem::Result;
 
 const TARGETS_PER_STEP: usize = 64;
 
-impl Edit<'_> {
+impl<P> Edit<'_, P> {
+    /// Whether it may have lost commits that followed this one. Each restore and each new era leaps so far.
+    pub(super) fn may_have_lost_commits_after(&self, seq: Seq) -> bool {
+        self.header.seq.saturating_sub(seq) >= SEQ_LEAP
+    }
+}
+
+impl Edit<'_, part::Life> {
     pub(super) fn enter_era(&mut self) {
         let last = self.header.cold.life.era;
         if last != self.setting.era {
             mark!("a seq leaps into a new era");
             self.keep_first_tenant();
-            self.header.cold.life.era = self.setting.era;
+            *self.header.era_mut() = self.setting.era;
             self.leap_to(self.setting.era.leap(self.header.seq, last, self.setting.leadership));
         }
     }
 
-    /// Whether it may have lost commits that followed this one. Each restore and each new era leaps so far.
-    pub(super) fn may_have_lost_commits_after(&self, seq: Seq) -> bool {
-        self.header.seq.saturating_sub(seq) >= SEQ_LEAP
-    }
-
     pub(super) fn leap_to(&mut self, seq: Seq) {
-        self.header.cold.life.leapt.rotate_right(1);
-        self.header.cold.life.leapt[0] = Some((self.header.seq, seq));
-        self.header.seq = seq;
+        self.header.leapt_mut().rotate_right(1);
+        self.header.leapt_mut()[0] = Some((self.header.seq, seq));
+        *self.header.seq_mut() = seq;
     }
 
     /// Sends an inquiry to some of the targets beyond `after` that have no row coming, which would do as well. Gives
@@ -48,13 +51,13 @@ impl Edit<'_> {
         for (target, OutboxEnds { last, disowned }) in &targets {
             let has_row = self.header.outbox_rows > 0 && self.stored.first_outbox_row(target, 0)?.is_some();
             if target != self.space() && !has_row && last.number > *disowned {
-                self.send(target, Hops::NONE, Cause::NONE, Parcel::Inquiry)?;
+                self.outbox().send(target, Hops::NONE, Cause::NONE, Parcel::Inquiry)?;
             }
         }
         if targets.len() == TARGETS_PER_STEP {
             return Ok(targets.pop().map(|(target, _)| target));
         }
-        self.header.cold.life.inquired = (after.is_some() || !targets.is_empty()).then_some(self.setting.era);
+        *self.header.inquired_mut() = (after.is_some() || !targets.is_empty()).then_some(self.setting.era);
         Ok(None)
     }
 
@@ -66,9 +69,9 @@ impl Edit<'_> {
             return;
         }
         mark!("a rollback is noticed");
-        self.header.cold.life.rollback = Some((self.setting.now.wall, leadership));
-        self.header.seq = self.next_seq().max(seen).saturating_add(SEQ_LEAP);
-        self.header.cold.life.leapt = Default::default();
-        self.rollback = Some(evidence);
+        *self.header.rollback_mut() = Some((self.setting.now.wall, leadership));
+        *self.header.seq_mut() = self.next_seq().max(seen).saturating_add(SEQ_LEAP);
+        *self.header.leapt_mut() = Default::default();
+        *self.gathered.rollback_mut() = Some(evidence);
     }
 }

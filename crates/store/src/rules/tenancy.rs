@@ -8,6 +8,7 @@ use tidewell_model::{ErrorCode, Millis, Now, Tenant, UnixMs};
 use super::Edit;
 use crate::format::rows::EARLY_TOKENS;
 use crate::format::{Deletion, Header, Reader};
+use crate::part;
 use crate::problem::{Problem, Result};
 
 /// A signer may be this far ahead just after a deletion...
@@ -77,19 +78,22 @@ pub fn may_be_former() -> Problem {
     Problem::refused(ErrorCode::Unauthorized, message)
 }
 
-impl Edit<'_> {
+impl<P> Edit<'_, P> {
     pub fn tenant(&self) -> Tenant {
         self.header.tenant(self.setting.era)
     }
+}
 
+impl Edit<'_, part::Life> {
     /// Before a first write. In a shard that was given up or restored, any name counts as deleted.
     pub(super) fn keep_first_tenant(&mut self) {
         let (tenant, tokens_from) = (self.tenant(), self.setting.restored_at);
         if self.header.seq == 0 && (tenant > 0 || tokens_from > 0) && self.header.cold.life.deletion.is_none()
         {
-            self.header.cold.life.deletion = Some(Deletion { tenant, tokens_from, ..Deletion::UNKNOWN });
+            *self.header.deletion_mut() = Some(Deletion { tenant, tokens_from, ..Deletion::UNKNOWN });
             if self.setting.given_up_at > 0 {
-                self.set_vacated_at(self.setting.given_up_at);
+                let time = self.setting.given_up_at;
+                self.inbox().set_vacated_at(time);
             }
         }
     }

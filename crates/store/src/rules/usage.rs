@@ -11,6 +11,7 @@ use tidewell_model::{Millis, Name, mark};
 use super::Edit;
 use crate::format::usage::{Account, FailingQueries, HOURS, REPORTS, Sheet, SheetKey, first_hour_kept};
 use crate::format::{Span, number_in};
+use crate::part;
 use crate::problem::{Result, absent_if_malformed};
 
 /// A space folds after one to two times this many, so that not all do at once.
@@ -40,10 +41,10 @@ fn add_up(Sheet(sheet): &mut Sheet) {
     }
 }
 
-impl Edit<'_> {
+impl Edit<'_, part::Usage> {
     fn open_account(&mut self) -> &mut Account {
         let (epoch, tenant, age) = (self.header.epoch, self.tenant(), self.setting.age);
-        let accounts = &mut self.header.cold.usage.accounts;
+        let accounts = &mut self.header.usage_mut().accounts;
         if accounts.last().is_none_or(|newest| newest.epoch != epoch) {
             // A restore brings ages from another clock.
             let is_over =
@@ -71,7 +72,7 @@ impl Edit<'_> {
         let is_news = |it: &&mut Account| {
             it.epoch == report.epoch && report.number > it.taken[0] && !it.taken.contains(&report.number)
         };
-        let Some(account) = self.header.cold.usage.accounts.iter_mut().find(is_news) else {
+        let Some(account) = self.header.usage_mut().accounts.iter_mut().find(is_news) else {
             mark!("a report of usage comes again, or too late");
             return Ok(());
         };
@@ -91,7 +92,7 @@ impl Edit<'_> {
         }
         // It would not expire in time, if the holder's clock is ahead.
         let hour = report.hour.min(self.setting.now.wall / HOUR + 1);
-        let usage = &mut self.header.cold.usage;
+        let usage = self.header.usage_mut();
         usage.oldest_hour = Some(usage.oldest_hour.map_or(hour, |oldest| oldest.min(hour)));
         (usage.reports, usage.entries) = (usage.reports + 1, usage.entries + sheet.len() as u64);
         let (reports, entries) = (usage.reports, usage.entries);
@@ -116,7 +117,7 @@ impl Edit<'_> {
             add_up(sheet);
             self.put(&HOURS, key, sheet);
         }
-        let usage = &mut self.header.cold.usage;
+        let usage = self.header.usage_mut();
         (usage.reports, usage.entries) = (0, 0);
         Ok(sheets.keys().next().map(|&(hour, _)| hour))
     }
@@ -124,7 +125,7 @@ impl Edit<'_> {
     pub fn expire_usage(&mut self) -> Result<()> {
         self.needing_no_room();
         let (now, stored) = (self.setting.now.floor(), self.stored);
-        self.header.cold.usage.failing.retain(|it| it.shown_until > now);
+        self.header.usage_mut().failing.retain(|it| it.shown_until > now);
         if self.header.cold.usage.sweep_at().is_none_or(|at| at > now) {
             return Ok(());
         }
@@ -140,7 +141,7 @@ impl Edit<'_> {
             }
             Ok(kept.is_none())
         })?;
-        self.header.cold.usage.oldest_hour = folded.into_iter().chain(kept).min();
+        self.header.usage_mut().oldest_hour = folded.into_iter().chain(kept).min();
         Ok(())
     }
 
@@ -148,7 +149,7 @@ impl Edit<'_> {
         if absent_if_malformed(self.program(program))?.is_none_or(|row| row.version > *query_failed_at) {
             return Ok(());
         }
-        let failing = &mut self.header.cold.usage.failing;
+        let failing = &mut self.header.usage_mut().failing;
         let earlier: u64 = failing.extract_if(.., |it| it.program == *program).map(|it| it.count).sum();
         let shown_until = self.setting.now.wall + FAILED_QUERIES_SHOW_FOR;
         failing.insert(
@@ -161,6 +162,6 @@ impl Edit<'_> {
 
     /// For a program that has been deployed or removed.
     pub(super) fn forget_failed_queries(&mut self, program: &Name) {
-        self.header.cold.usage.failing.retain(|it| it.program != *program);
+        self.header.usage_mut().failing.retain(|it| it.program != *program);
     }
 }

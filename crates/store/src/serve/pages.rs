@@ -9,6 +9,7 @@ use tidewell_model::{DocId, Name};
 use super::Snapshot;
 use crate::format::rows::{PROGRAMS, UPGRADES};
 use crate::format::{Family, Span, decode, encoded_size, name_in};
+use crate::part;
 use crate::problem::Result;
 
 /// For a page, or a reply of several.
@@ -25,9 +26,9 @@ impl Snapshot<'_> {
     }
 
     /// `item` makes an item of a row's key and bytes, or leaves the row out.
-    pub(super) fn page<K, R, T>(
+    pub(super) fn page<K, R, T, O>(
         &self,
-        family: &Family<K, R>,
+        family: &Family<K, R, O>,
         span: &Span,
         limit: u32,
         mut item: impl FnMut(&[u8], &[u8]) -> Result<Option<T>>,
@@ -36,9 +37,9 @@ impl Snapshot<'_> {
     }
 
     /// `item` also says how many bytes the item counts for.
-    fn weighed_page<K, R, T>(
+    fn weighed_page<K, R, T, O>(
         &self,
-        family: &Family<K, R>,
+        family: &Family<K, R, O>,
         span: &Span,
         limit: u32,
         mut item: impl FnMut(&[u8], &[u8]) -> Result<Option<(T, usize)>>,
@@ -59,7 +60,7 @@ impl Snapshot<'_> {
 
     pub(super) fn values(
         &self,
-        family: &Family<DocId, Versioned>,
+        family: &Family<DocId, Versioned, part::Values>,
         range: &IdRange,
         reverse: bool,
         limit: u32,

@@ -165,7 +165,7 @@ impl Shard {
 
     fn is_behind_other_kind(&mut self, context: &mut Context<'_>, space: &Name, skips: bool) -> Result<bool> {
         Ok(self.header(context, space)?.barrier().keeps_off(skips)
-            && self.edit(context, space, |edit| edit.follows_derived_values())?)
+            && self.edit(context, space, |edit| edit.triggers().follows_derived_values())?)
     }
 
     pub(super) fn move_line_after(

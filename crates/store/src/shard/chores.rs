@@ -150,7 +150,7 @@ impl Shard {
                 self.move_lease(context, &space);
             } else {
                 self.chore(context, &space, |edit| {
-                    edit.nudge();
+                    edit.lease().nudge();
                     Ok(())
                 });
             }
@@ -168,7 +168,7 @@ impl Shard {
         let mut unfinished = Vec::new();
         while let Some(space) = self.timers.first_due(now) {
             let fired = self.in_spare_time(context, &space, |edit, budget| {
-                edit.fire_due(now, budget).map(|()| edit.header.cold.schedule.next_due())
+                edit.schedules().fire_due(now, budget).map(|()| edit.header.cold.schedule.next_due())
             });
             let Some(fired) = fired else { break };
             let next = fired.unwrap_or(Some(now + RETRY_AFTER));
@@ -205,11 +205,12 @@ impl Shard {
         let (now, mut budget) = (context.now.mono, DEFERRED_BYTES_PER_TICK);
         while let Some(space) = self.deferrals.first_due(now).filter(|_| budget > 0) {
             let written = self.written_bytes;
-            let wait = match self.chore(context, &space, |edit| edit.make_deferred_events(&mut budget)) {
-                Some(false) => None,
-                Some(true) if self.written_bytes > written => Some(1),
-                _ => Some(RETRY_AFTER),
-            };
+            let wait =
+                match self.chore(context, &space, |edit| edit.triggers().make_deferred_events(&mut budget)) {
+                    Some(false) => None,
+                    Some(true) if self.written_bytes > written => Some(1),
+                    _ => Some(RETRY_AFTER),
+                };
             self.deferrals.set(&space, wait.map(|wait| now + wait));
             if self.written_bytes > written {
                 self.deferred_in_layer = context.layers.open;
@@ -230,7 +231,11 @@ impl Shard {
             let next = self.sweeping.take().or_else(|| Some((self.sweeps.first_due(age)?, Sweep::default())));
             let Some((space, sweep)) = next else { break };
             let forget = |edit: &mut Edit<'_>| {
-                Ok((edit.leave_periods()?, edit.sweep(sweep, &mut budget)?, edit.header.clone()))
+                Ok((
+                    edit.expiry().leave_periods()?,
+                    edit.expiry().sweep(sweep, &mut budget)?,
+                    edit.header.clone(),
+                ))
             };
             match self.chore(context, &space, forget) {
                 Some((periods, unfinished, header)) => {
@@ -252,7 +257,7 @@ impl Shard {
         {
             self.age_recorded = age;
             self.chore(context, &space, |edit| {
-                edit.record_age();
+                edit.expiry().record_age();
                 Ok(())
             });
         }

@@ -127,7 +127,7 @@ impl Shard {
         let (now, tally) = (context.now.mono, self.counts.spaces.entry(space.clone()).or_default());
         let (count, purpose, began) = (tally.under_way.take())
             .unwrap_or_else(|| (Count::default(), tally.next.take().unwrap_or(CountFor::Listing), now));
-        let stepped = self.chore(context, space, |edit| edit.count(count, BYTES_PER_TICK));
+        let stepped = self.chore(context, space, |edit| edit.quota().count(count, BYTES_PER_TICK));
         let has_ended = !matches!(stepped, Some(Some(_)));
         let tally = self.counts.spaces.entry(space.clone()).or_default();
         match stepped {

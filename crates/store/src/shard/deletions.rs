@@ -112,7 +112,7 @@ impl Shard {
                 self.residents.evict();
                 let Some(token) = checked? else { return Ok(()) };
                 self.edit_in_any_state(context, space, |edit| {
-                    edit.bar_token(token);
+                    edit.life().bar_token(token);
                     Ok(())
                 })?;
                 Err(may_be_former())
@@ -130,7 +130,7 @@ impl Shard {
     ) -> Result<Response> {
         let was_under_way = self.deletions.under_way.contains_key(space);
         let (next, is_complete) = self.edit_in_any_state(context, space, |edit| {
-            let next = edit.ask_for_deletion(tenant, seen, key.as_ref())?;
+            let next = edit.deletion().ask_for_deletion(tenant, seen, key.as_ref())?;
             Ok((next, !edit.header.is_being_deleted() || edit.tenant() != next))
         })?;
         if !was_under_way && !is_complete {
@@ -154,10 +154,10 @@ impl Shard {
         let is_sending = self.outbound.has_any_of(&space);
         let step = |edit: &mut Edit<'_>| {
             if edit.header.is_erasing() {
-                return Ok((edit.erase(erasure)?, 0));
+                return Ok((edit.deletion().erase(erasure)?, 0));
             }
             if !is_sending {
-                edit.complete_deletion_if_drained()?;
+                edit.deletion().complete_deletion_if_drained()?;
             }
             Ok((erasure, LOOK_AGAIN_AFTER))
         };

@@ -95,6 +95,9 @@ impl Shard {
             is_watched: self.channels.is_watched(space),
             skipping_is_next: self.restores.waiting_to_close(space, context.now.mono).is_some()
                 || self.alternation.skipping_is_next(space),
+            own_sends: self.config.own_sends,
+            may_have_own_rows: self.drain.may_have_own_rows(space),
+            overdraft: self.overdrafts.of(space),
         };
         let resident = self.residents.load(context.txn, space)?;
         let cached_before = resident.cache.bytes();
@@ -112,30 +115,26 @@ impl Shard {
             &mut self.known_keys,
             self.totals.counters,
         );
-        if edit.header.outbox_rows == 0 || !self.drain.may_have_own_rows(space) {
-            edit.own_sends = self.config.own_sends;
-        }
-        let overdraft = self.overdrafts.of(space);
-        edit.overdraft = overdraft;
+
         let result = edit.apply(rule);
-        if result.is_ok() && edit.overdraft != overdraft {
-            self.overdrafts.set(space, edit.overdraft, context.now.mono);
+        if result.is_ok() && edit.gathered.overdraft != setting.overdraft {
+            self.overdrafts.set(space, edit.gathered.overdraft, context.now.mono);
         }
-        if let Some(purpose) = edit.needs_count {
+        if let Some(purpose) = edit.gathered.needs_count {
             self.counts.ask_for(space, purpose, context.now.mono);
         }
-        context.out.needs_referees |= edit.needs_referees;
-        if let Some(key) = edit.first_request {
+        context.out.needs_referees |= edit.gathered.needs_referees;
+        if let Some(key) = edit.gathered.first_request {
             self.outbound.on_queued(space, key);
         }
-        let (runs, applicant, is_watched) = (edit.runs, edit.applicant, setting.is_watched);
+        let (runs, applicant, is_watched) = (edit.runs, edit.gathered.applicant, setting.is_watched);
         let edited = match result {
             Ok(()) => {
                 if edit.header.outbox_rows > 0
                     && edit.has_changes()
                     && let Some(trims) = self.drain.trims.take(space)
                 {
-                    edit.trim(trims);
+                    edit.outbox().trim(trims);
                 }
                 edit.finish()
             }

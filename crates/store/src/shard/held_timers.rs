@@ -45,7 +45,7 @@ impl Shard {
         self.held_timers.line = now.moment.line;
         while let Some(space) = self.held_timers.first_due(now, 0) {
             let tended = self.in_spare_time(context, &space, |edit, budget| {
-                edit.tend_held_timers(budget).map(|()| edit.header.cold.schedule.stopwatch)
+                edit.timers().tend_held_timers(budget).map(|()| edit.header.cold.schedule.stopwatch)
             });
             let Some(tended) = tended else { break };
             let held = &mut self.held_timers;

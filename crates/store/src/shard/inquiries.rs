@@ -31,7 +31,7 @@ impl Shard {
             };
             self.trim(context, &inquiry.space);
             let after = self.chore(context, &inquiry.space, |edit| {
-                edit.needing_no_room().inquire(inquiry.after.as_ref())
+                edit.needing_no_room().life().inquire(inquiry.after.as_ref())
             });
             self.inquiries.extend(after.flatten().map(|after| Inquiry { after: Some(after), ..inquiry }));
         }

@@ -201,7 +201,9 @@ impl Shard {
             let Some((space, host, keys)) = self.outbound.next_turn(context.now.mono) else { break };
             let interrupted = self.outbound.interrupted.get(&space).cloned().unwrap_or_default();
             let (jobs, moved) = self
-                .chore(context, &space, |edit| edit.start_requests(host, &keys, led_for, &interrupted))
+                .chore(context, &space, |edit| {
+                    edit.requests().start_requests(host, &keys, led_for, &interrupted)
+                })
                 .unzip();
             self.outbound
                 .with_lane(&space, host, |_, known, _| keys.iter().for_each(|key| _ = known.remove(key)));
@@ -233,8 +235,9 @@ impl Shard {
 
     fn line_up_requests(&mut self, context: &mut Context<'_>, space: &Name) {
         let mut lanes = self.outbound.spaces.remove(space).unwrap_or_default();
-        let due = self
-            .chore(context, space, |edit| edit.find_due_requests(&lanes.known, lanes.cursor, FOUND_PER_TURN));
+        let due = self.chore(context, space, |edit| {
+            edit.requests().find_due_requests(&lanes.known, lanes.cursor, FOUND_PER_TURN)
+        });
         let due =
             due.unwrap_or(Due { requests: Vec::new(), cursor: lanes.cursor, next_in: Some(RETRY_AFTER) });
         self.outbound.agenda.set(space, due.next_in.map(|wait| context.now.mono + wait));
@@ -261,8 +264,9 @@ impl Shard {
             if matches!(answer.result, HttpResult::Response { status, .. } if !is_worth_repeating(status)) {
                 self.outbound.wake(&space, host, context.now.mono);
             }
-            match self.chore(context, &space, |edit| Ok((edit.finish_request(answer)?, edit.dozing_request)))
-            {
+            match self.chore(context, &space, |edit| {
+                Ok((edit.requests().finish_request(answer)?, edit.gathered.dozing_request))
+            }) {
                 None => self.outbound.on_queued(&space, key),
                 Some((false, _)) => self.outbound.line_up(&space, vec![(key, host)]),
                 Some((true, None)) => {}

@@ -94,7 +94,9 @@ impl Shard {
     pub(super) fn keep_pace_with(&mut self, context: &mut Context<'_>, space: &Name, wave: &Wave) {
         // The wave's own word is also for the values that only confined programs follow.
         let are_current = wave.followed_are_current
-            || self.edit(context, space, |edit| edit.has_stale_followed_values()).is_ok_and(|has| !has);
+            || self
+                .edit(context, space, |edit| edit.followed().has_stale_followed_values())
+                .is_ok_and(|has| !has);
         let now = context.now.mono;
         if !are_current {
             self.pacing.behind_since.entry(space.clone()).or_insert(now);

@@ -95,7 +95,8 @@ impl Shard {
         let (closes, now) = (step == RestoreStep::PutBack(PutBack::Close), context.now.mono);
         let before = self.restores.searched.get(space).copied().unwrap_or(0);
         let mut searched = before;
-        let result = self.edit_in_any_state(context, space, |edit| edit.restore(id, step, &mut searched));
+        let result =
+            self.edit_in_any_state(context, space, |edit| edit.restore().take_step(id, step, &mut searched));
         self.restores.closing.retain(|other, (until, _)| other != space && now < *until);
         // It waits for derived values, which steady writers could keep behind for ever.
         if closes && matches!(&result, Err(Problem::Refused(error)) if error.code == ErrorCode::Unavailable) {

@@ -18,7 +18,7 @@ impl Shard {
         space: &Name,
         usage: &Report,
     ) -> Result<()> {
-        let take = |edit: &mut Edit<'_>| edit.take_usage(usage);
+        let take = |edit: &mut Edit<'_>| edit.usage().take_usage(usage);
         match self.restores.has_closed(space) {
             true => self.edit_in_any_state(context, space, take),
             false => self.edit_and_stay_open(context, space, take),
@@ -29,7 +29,8 @@ impl Shard {
         let now = context.now.floor();
         for _ in 0..EXPIRIES_PER_TICK {
             let Some(space) = self.usage_expiries.first_due(now) else { return };
-            if let Err(problem) = self.edit_in_any_state(context, &space, |edit| edit.expire_usage()) {
+            if let Err(problem) = self.edit_in_any_state(context, &space, |edit| edit.usage().expire_usage())
+            {
                 report(context, &space, problem);
                 self.usage_expiries.set(&space, Some(now + RETRY_AFTER));
             }

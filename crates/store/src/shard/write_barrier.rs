@@ -134,7 +134,7 @@ impl Shard {
             return Ok(None);
         };
         // A write whose key has been used changes nothing, so it is in nobody's way.
-        Ok((!self.edit(context, space, |edit| edit.has_used_key_of(request))?).then_some(reason))
+        Ok((!self.edit(context, space, |edit| edit.keys().has_used_key_of(request))?).then_some(reason))
     }
 
     pub(super) fn hold(&mut self, context: &mut Context<'_>, reason: Reason, write: HeldWrite) -> Result<()> {

@@ -17,6 +17,7 @@ use tidewell_model::{DocId, ErrorCode, Text, mark};
 
 use crate::format::rows::{GRAPH, JOINING, Joining, values_of};
 use crate::format::{Barrier, Side, Span};
+use crate::part;
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
@@ -46,10 +47,18 @@ pub fn values_are_behind(skips_triggers: bool) -> Problem {
     Problem::refused(ErrorCode::Unavailable, message)
 }
 
-impl Edit<'_> {
+impl<P> Edit<'_, P> {
+    /// The barrier behind which a wave's values are stored: they follow from its writes. It comes before the wave has its seq.
+    pub(in crate::rules) fn barrier_of(&self, wave: &Wave) -> Barrier {
+        let barrier = self.header.barrier();
+        if wave.writes.is_empty() { barrier } else { barrier.after(Side::Firing, self.header.seq + 1) }
+    }
+}
+
+impl Edit<'_, part::Followed> {
     /// Refuses a change while followed values catch up with changes of the other kind.
     pub(in crate::rules) fn check_followed_values(&mut self, skips_triggers: bool) -> Result<()> {
-        if !self.header.barrier().keeps_off(skips_triggers) || !self.follows_derived_values()? {
+        if !self.header.barrier().keeps_off(skips_triggers) || !self.triggers().follows_derived_values()? {
             return Ok(());
         }
         Err(values_are_behind(skips_triggers))
@@ -89,7 +98,7 @@ impl Edit<'_> {
         if self.header.barrier.side.is_joining() && !barrier.side.is_joining() {
             self.delete(&JOINING, &());
         }
-        self.header.barrier = barrier;
+        *self.header.barrier_mut() = barrier;
     }
 
     /// Comes before `new` replaces `old`. It is `None` unless a value that it first follows may be behind a skipping commit.
@@ -103,21 +112,21 @@ impl Edit<'_> {
         }
         let mut prefixes = Vec::new();
         for prefix in new.triggers.iter().filter(|prefix| prefix.starts_with('@')) {
-            if !self.is_followed(prefix)? {
+            if !self.triggers().is_followed(prefix)? {
                 prefixes.push(prefix.clone());
             }
         }
         let mut values = Vec::new();
         for prefix in &prefixes {
             for id in self.nodes_under(prefix)? {
-                if !id.is_index() && !self.is_followed(&id)? && !self.has_caught_up(&id)? {
+                if !id.is_index() && !self.triggers().is_followed(&id)? && !self.has_caught_up(&id)? {
                     values.push(id);
                 }
             }
         }
         let may_be_behind = !prefixes.is_empty()
             && (self.header.stale_count == ALL_STALE
-                || self.has_skipping_change()?
+                || self.changes().has_skipping_change()?
                 || self.rest_on_a_stale_mark(values)?);
         let replaced = old.map(|old| old.triggers.to_vec()).unwrap_or_default();
         let derives = new.derives() || old.is_some_and(Manifest::derives);
@@ -174,7 +183,7 @@ impl Edit<'_> {
         if let Some((joining, side)) = joining {
             mark!("a deploy follows values that are behind a skipping commit");
             self.put(&JOINING, &(), &joining);
-            self.header.barrier.side = side;
+            self.header.barrier_mut().side = side;
         }
     }
 
@@ -184,17 +193,11 @@ impl Edit<'_> {
         let is_in_the_way = barrier.keeps_off(false) || self.setting.skipping_is_next && would_keep_it_closed;
         let must_wait = is_in_the_way
             && (wave.asks_to_write || !wave.writes.is_empty())
-            && self.follows_derived_values()?;
+            && self.triggers().follows_derived_values()?;
         if must_wait {
             mark!("a wave's writes wait for values that skip triggers");
         }
         Ok(must_wait)
-    }
-
-    /// The barrier behind which a wave's values are stored: they follow from its writes. It comes before the wave has its seq.
-    pub(in crate::rules) fn barrier_of(&self, wave: &Wave) -> Barrier {
-        let barrier = self.header.barrier();
-        if wave.writes.is_empty() { barrier } else { barrier.after(Side::Firing, self.header.seq + 1) }
     }
 
     pub(super) fn telling(&mut self, barrier: Barrier, id: &DocId) -> Result<Telling> {
@@ -204,7 +207,7 @@ impl Edit<'_> {
                 return Ok(Telling::Gap);
             };
             if !replaced.iter().any(|prefix| id.starts_with(prefix.as_str()))
-                && self.is_followed_only_by(id, &prefixes)?
+                && self.triggers().is_followed_only_by(id, &prefixes)?
                 && !self.has_caught_up(id)?
             {
                 return Ok(if derives { Telling::Gap } else { Telling::Silent });
@@ -221,11 +224,14 @@ impl Edit<'_> {
     /// Takes the wave's changes off the record, and notes how it leaves the derived values.
     pub(in crate::rules) fn advance_derived_values(&mut self, wave: &Wave, barrier: Barrier) -> Result<()> {
         let is_closed = !wave.followed_are_current || self.header.derived_change > wave.seen;
-        self.consume_changes(wave.seen)?;
-        self.header.stale_count = wave.stale_count;
+        self.changes().consume_changes(wave.seen)?;
+        *self.header.stale_count_mut() = wave.stale_count;
         let all_are_current = self.header.derived_values_are_current();
         let mut barrier = if all_are_current { Barrier::default() } else { Barrier { is_closed, ..barrier } };
-        if barrier.crossed_at > 0 && barrier.skips_seen_at.is_none() && !self.has_skipping_change()? {
+        if barrier.crossed_at > 0
+            && barrier.skips_seen_at.is_none()
+            && !self.changes().has_skipping_change()?
+        {
             barrier.skips_seen_at = Some(self.header.seq);
         }
         self.set_barrier(barrier);

@@ -14,6 +14,7 @@ use tidewell_model::{DocId, ErrorCode, HashSet, Json, Name, Seq};
 use super::merges::Behind;
 use crate::format::rows::CHANGES;
 use crate::format::{Span, decode, number_in};
+use crate::part;
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 
@@ -88,7 +89,7 @@ pub(super) fn holds_any(range: &IdRange, ids: &BTreeSet<&str>) -> bool {
     ids.range::<str, _>((start, Bound::Unbounded)).next().is_some_and(|id| range.contains(id))
 }
 
-impl Edit<'_> {
+impl<P> Edit<'_, P> {
     pub(super) fn check_change_backlog(&self) -> Result<()> {
         // A space that is being restored has no executor to wait for.
         if self.header.change_weight < MAX_WEIGHT || self.header.cold.life.restoring.is_some() {
@@ -98,32 +99,34 @@ impl Edit<'_> {
             format!("the space's executor is over {} MiB behind its direct writes", MAX_WEIGHT >> 20);
         Err(Problem::refused(ErrorCode::Overloaded, message))
     }
+}
 
+impl Edit<'_, part::Changes> {
     /// Tells the holder of a change, and stores it if a wave or a derived value may depend on it.
     pub(super) fn record_change(&mut self, change: Change, had_derived_values: bool) {
         if !change.programs.is_empty() {
-            self.cache.behind = Behind::Unknown;
+            *self.cache.behind_mut() = Behind::Unknown;
         }
         // Until a holder has seen that the last deriving program went, its rows stand, and it may come back.
         let derives = had_derived_values
             || self.header.cold.setup.deriving_programs > 0
             || self.header.derived_change > 0;
         if derives {
-            self.header.derived_change = change.seq;
+            *self.header.derived_change_mut() = change.seq;
         }
         if derives || self.header.lease.is_some() {
             if self.header.change_weight == 0 {
-                self.header.change_floor = change.seq - 1;
-                self.cache.changes = Some(Changes::default());
+                *self.header.change_floor_mut() = change.seq - 1;
+                *self.cache.changes_mut() = Some(Changes::default());
             }
             let touched = Touched::of(&change);
-            self.header.change_weight += touched.weight;
+            *self.header.change_weight_mut() += touched.weight;
             self.insert(&CHANGES, &change.seq, &change);
-            if let Some(changes) = &mut self.cache.changes {
+            if let Some(changes) = self.cache.changes_mut() {
                 changes.push(touched);
             }
         }
-        self.items.push(FeedItem::Change(change));
+        self.gathered.items_mut().push(FeedItem::Change(change));
     }
 
     /// Whether a change after `seen` touched anything in `reads`.
@@ -131,7 +134,7 @@ impl Edit<'_> {
         if self.header.change_weight == 0 {
             return Ok(false);
         }
-        let unseen = self.changes()?.rows.iter().rev().take_while(|change| change.seq > seen);
+        let unseen = self.unconsumed()?.rows.iter().rev().take_while(|change| change.seq > seen);
         let docs: BTreeSet<&str> =
             unseen.clone().flat_map(|change| &change.docs).map(DocId::as_str).collect();
         let programs: HashSet<&Name> = unseen.clone().flat_map(|change| &change.programs).collect();
@@ -143,28 +146,29 @@ impl Edit<'_> {
     }
 
     pub(super) fn has_skipping_change(&mut self) -> Result<bool> {
-        Ok(self.header.change_weight > 0 && self.changes()?.rows.iter().any(|change| change.skips_triggers))
+        Ok(self.header.change_weight > 0
+            && self.unconsumed()?.rows.iter().any(|change| change.skips_triggers))
     }
 
     /// Deletes the change rows up to `seen`.
     pub(in crate::rules) fn consume_changes(&mut self, seen: Seq) -> Result<()> {
         if self.header.derived_change <= seen {
-            self.header.derived_change = 0;
+            *self.header.derived_change_mut() = 0;
         }
         while self.header.change_weight > 0 {
-            let changes = self.changes()?;
+            let changes = self.unconsumed()?;
             let Some(change) = changes.rows.pop_front_if(|change| change.seq <= seen) else { break };
             changes.bytes -= change.bytes();
             let left: u64 = changes.rows.len() as u64;
-            self.header.change_weight =
+            *self.header.change_weight_mut() =
                 if left == 0 { 0 } else { self.header.change_weight.saturating_sub(change.weight).max(left) };
-            self.header.change_floor = change.seq;
+            *self.header.change_floor_mut() = change.seq;
             self.delete(&CHANGES, &change.seq);
         }
         Ok(())
     }
 
-    pub(super) fn changes(&mut self) -> Result<&mut Changes> {
+    pub(super) fn unconsumed(&mut self) -> Result<&mut Changes> {
         if self.cache.changes.is_none() {
             let mut changes = Changes::default();
             self.stored.scan(&CHANGES, &Span::all().after(Some(&self.header.change_floor)), |key, row| {
@@ -174,8 +178,8 @@ impl Edit<'_> {
                 }
                 Ok(true)
             })?;
-            self.cache.changes = Some(changes);
+            *self.cache.changes_mut() = Some(changes);
         }
-        Ok(self.cache.changes.get_or_insert_default())
+        Ok(self.cache.changes_mut().get_or_insert_default())
     }
 }

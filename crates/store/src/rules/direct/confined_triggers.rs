@@ -6,7 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewell_model::{ErrorCode, Name, Text, limits, mark};
 
 use super::triggers::Firings;
-use crate::problem::{Problem, Result, absent_if_malformed};
+use crate::part;
+use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 
 /// Twice what the write of one document can change.
@@ -19,11 +20,7 @@ impl Firings {
     }
 }
 
-impl Edit<'_> {
-    pub(in crate::rules) fn is_confined(&mut self, program: &Name) -> Result<bool> {
-        Ok(absent_if_malformed(self.program(program))?.is_some_and(|row| row.program.bounds.can.is_some()))
-    }
-
+impl Edit<'_, part::Triggers> {
     /// Leaves out all the events of confined programs other than the `writer`, the heaviest first. True if the rest fit.
     pub(super) fn shed(&mut self, firings: &mut Firings, writer: Option<&Name>) -> Result<bool> {
         let mut weights = BTreeMap::new();
@@ -56,10 +53,10 @@ impl Edit<'_> {
 
     /// A deferred change is stored only once. True if the space is short of room, and other programs' events still copy one.
     pub(super) fn defer_copies_without_room(&mut self, firings: &mut Firings) -> Result<bool> {
-        if !self.is_short_of_room()? && !self.is_over_ceiling()? {
+        if !self.quota().is_short_of_room()? && !self.quota().is_over_ceiling()? {
             return Ok(false);
         }
-        let cut_off = self.cut_off_among(firings.programs())?;
+        let cut_off = self.quota().cut_off_among(firings.programs())?;
         firings.pass_over(cut_off);
         for program in firings.sharing_a_change() {
             if self.is_confined(&program)? {
@@ -73,7 +70,7 @@ impl Edit<'_> {
     /// For a client's commit that does more than delete.
     pub(super) fn check_accounts_of(&mut self, firings: &mut Firings) -> Result<()> {
         for program in BTreeSet::from_iter(firings.programs()) {
-            if self.has_full_account(program)? {
+            if self.quota().has_full_account(program)? {
                 let message = format!(
                     "the confined program {program:?} has no room for more events until it has run some"
                 );
@@ -96,12 +93,13 @@ impl Edit<'_> {
             let limit = limits::PENDING_EVENTS_FOR_EFFECTS;
             if !self.is_confined(program)? {
                 free.push(program.clone());
-            } else if self.is_behind(program, limit.saturating_sub(*owed.get(program).unwrap_or(&0))) {
+            } else if self.queue().is_behind(program, limit.saturating_sub(*owed.get(program).unwrap_or(&0)))
+            {
                 let message =
                     format!("the program {program:?} has reached the limit of {limit} pending events");
                 return Err(Problem::refused(ErrorCode::Overloaded, message));
             }
         }
-        if free.is_empty() { Ok(()) } else { self.check_backlog(&free, user, key) }
+        if free.is_empty() { Ok(()) } else { self.queue().check_backlog(&free, user, key) }
     }
 }

@@ -8,6 +8,7 @@ use tidewell_model::program::{Manifest, Program};
 
 use crate::format::Span;
 use crate::format::rows::PROGRAMS;
+use crate::part;
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 
@@ -60,7 +61,7 @@ fn check(now: u64, added: u64, limit: u64, what: &str) -> Result<()> {
     Err(Problem::refused(ErrorCode::LimitExceeded, message))
 }
 
-impl Edit<'_> {
+impl Edit<'_, part::Programs> {
     /// For so many programs that change alike. A space that is over a limit can still be changed, and restored.
     pub(super) fn check_declarations(
         &mut self,
@@ -105,7 +106,7 @@ impl Edit<'_> {
                 }
                 Ok(true)
             })?;
-            self.cache.declarations = Some(all);
+            *self.cache.declarations_mut() = Some(all);
         }
         Ok(self.cache.declarations.unwrap_or_default())
     }

@@ -12,6 +12,7 @@ use crate::format::Deferral;
 use crate::format::rows::{
     DEFERRED_CHANGES, DEFERRED_TRIGGERS, DEFERRED_TURNS, DeferredTurn, OWED_EVENTS, Stamp, ValueChange,
 };
+use crate::part;
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::{Edit, Growth};
 
@@ -38,7 +39,7 @@ fn pay(owed: &mut BTreeMap<Name, u64>, program: &Name) {
     }
 }
 
-impl Edit<'_> {
+impl Edit<'_, part::Triggers> {
     pub fn owed_events(&mut self) -> Result<BTreeMap<Name, u64>> {
         if self.header.cold.setup.deferral.is_none() {
             return Ok(BTreeMap::new());
@@ -55,7 +56,7 @@ impl Edit<'_> {
             *owed.entry(program.clone()).or_default() += debt.events;
             triggers.push((program, Vec::from_iter(debt.prefixes)));
         }
-        self.witness_stamp()?;
+        self.timers().witness_stamp()?;
         let turn = DeferredTurn::Changes(Stamp::at(self.setting.now), self.header.seq);
         let commit = self.join_deferred(&turn, &owed);
         self.put(&DEFERRED_TRIGGERS, &commit, &triggers);
@@ -76,7 +77,7 @@ impl Edit<'_> {
     }
 
     fn join_deferred(&mut self, turn: &DeferredTurn, owed: &BTreeMap<Name, u64>) -> u64 {
-        let deferral = self.header.cold.setup.deferral.get_or_insert_default();
+        let deferral = self.header.deferral_mut().get_or_insert_default();
         let number = deferral.commits;
         deferral.commits += 1;
         self.put(&OWED_EVENTS, &(), owed);
@@ -87,7 +88,7 @@ impl Edit<'_> {
     /// Makes the next events, for about `budget` bytes, and takes those off it. True if more are owed.
     pub fn make_deferred_events(&mut self, budget: &mut usize) -> Result<bool> {
         let Some(mut at) = self.header.cold.setup.deferral else { return Ok(false) };
-        if !self.has_room_for(Growth::Arrival)? || self.deferred_events_must_wait()? {
+        if !self.quota().has_room_for(Growth::Arrival)? || self.quota().deferred_events_must_wait()? {
             return Ok(true);
         }
         let (mut owed, limit) = (self.owed_events()?, self.setting.trigger_bytes.min(*budget));
@@ -97,7 +98,7 @@ impl Edit<'_> {
             at = Deferral { commit: at.commit + 1, change: 0, ..at };
         }
         let has_more = at.commit < at.commits;
-        self.header.cold.setup.deferral = has_more.then_some(at);
+        *self.header.deferral_mut() = has_more.then_some(at);
         self.write(&OWED_EVENTS, &(), has_more.then_some(&owed));
         *budget = budget.saturating_sub(self.written_bytes());
         Ok(has_more)
@@ -119,23 +120,24 @@ impl Edit<'_> {
             Ok(Some(DeferredTurn::Marker(..))) if self.has_spent(limit) => return Ok(false),
             Ok(Some(DeferredTurn::Marker(program, seq))) => {
                 pay(owed, &program);
-                return self.queue_marker(&program, Some(seq)).map(|_| true);
+                return self.timers().queue_marker(&program, Some(seq)).map(|_| true);
             }
             Ok(None) => None,
             Err(Problem::Malformed(kind)) => {
-                self.fire_timers_without_marker(self.header.seq)?;
-                self.report_loss(kind).map(|()| None)?
+                let through = self.header.seq;
+                self.timers().fire_timers_without_marker(through)?;
+                self.outcomes().report_loss(kind).map(|()| None)?
             }
             Err(problem) => return Err(problem),
         };
         let mut triggers = Triggers::default();
         match self.stored.get(&DEFERRED_TRIGGERS, &at.commit) {
-            Err(Problem::Malformed(kind)) => self.report_loss(kind)?,
+            Err(Problem::Malformed(kind)) => self.outcomes().report_loss(kind)?,
             row => row?.iter().flatten().for_each(|(program, prefixes)| triggers.add(program, prefixes)),
         }
         loop {
             match self.stored.get(&DEFERRED_CHANGES, &(at.commit, at.change)) {
-                Err(Problem::Malformed(kind)) => self.report_loss(kind)?,
+                Err(Problem::Malformed(kind)) => self.outcomes().report_loss(kind)?,
                 row => {
                     let Some(change) = row? else { return Ok(true) };
                     let told = triggers.matching(&change.id).filter(|(_, program)| !change.spares(program));
@@ -144,10 +146,10 @@ impl Edit<'_> {
                             mark!("a deferred change's events are made in several steps");
                             return Ok(false);
                         }
-                        match self.is_cut_off(program)? {
-                            true => {
-                                self.note_miss(program, commit.map_or(0, |(_, seq)| seq.saturating_sub(1)))?
-                            }
+                        match self.quota().is_cut_off(program)? {
+                            true => self
+                                .quota()
+                                .note_miss(program, commit.map_or(0, |(_, seq)| seq.saturating_sub(1)))?,
                             false => self.tell(&change, prefix.clone(), program.clone(), commit)?,
                         }
                         at.trigger += 1;

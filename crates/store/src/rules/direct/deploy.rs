@@ -16,6 +16,7 @@ use crate::format::rows::{
     CODE, CODE_USES, CodeUse, DERIVED, Installed, PROGRAMS, Previous, REMOVED, REMOVED_CONFINED, UPGRADES,
     Upgraded,
 };
+use crate::part;
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::events::ticks::check_upgraded_schedules;
 use crate::rules::{Edit, Growth};
@@ -33,13 +34,13 @@ fn without_rights() -> Bounds {
     Bounds { can: Some(Can::default()), ..Bounds::default() }
 }
 
-impl Edit<'_> {
+impl<P> Edit<'_, P> {
     pub(in crate::rules) fn program(&mut self, name: &Name) -> Result<Option<Arc<Installed>>> {
         if let Some(cached) = self.cache.program(name) {
             return Ok(Some(cached));
         }
         let row = self.stored.program(name)?.map(Arc::new);
-        self.cache.set_program(name, row.clone(), self.setting.cache_bytes);
+        self.cache.keep_program(name, row.clone(), self.setting.cache_bytes);
         Ok(row)
     }
 
@@ -47,6 +48,12 @@ impl Edit<'_> {
         self.program(name)?.ok_or_else(|| no_such_program(name))
     }
 
+    pub(in crate::rules) fn is_confined(&mut self, program: &Name) -> Result<bool> {
+        Ok(absent_if_malformed(self.program(program))?.is_some_and(|row| row.program.bounds.can.is_some()))
+    }
+}
+
+impl Edit<'_, part::Programs> {
     pub fn check_query(&mut self, program: &Name, query: &Name) -> Result<()> {
         let exists = self.existing_program(program)?.program.manifest.queries.contains(query);
         exists
@@ -125,7 +132,7 @@ impl Edit<'_> {
         if kept.is_none() {
             self.check_predecessor_is_gone(&name, &manifest)?;
         }
-        let joining = self.joining(kept.map(|kept| &kept.manifest), &manifest)?;
+        let joining = self.followed().joining(kept.map(|kept| &kept.manifest), &manifest)?;
         let program = Program {
             code: hash,
             manifest,
@@ -146,12 +153,12 @@ impl Edit<'_> {
             annotation = Some(marks.to_string().into());
         }
         let annotation = annotation.or(old.as_ref().map(|old| old.annotation.clone())).unwrap_or_default();
-        self.arm(&name, &program.manifest.schedules, program.bounds.is_paused)?;
+        self.schedules().arm(&name, &program.manifest.schedules, program.bounds.is_paused)?;
         match old {
             Some(old) if old.program == program && old.annotation == annotation => Ok((hash, old.version)),
             old => {
                 let version = self.replace_program(name, old, Some((program, annotation)), by)?;
-                self.begin_joining(joining);
+                self.followed().begin_joining(joining);
                 Ok((hash, version))
             }
         }
@@ -180,7 +187,7 @@ impl Edit<'_> {
         new: &Program,
         code: Option<&CodeRef>,
     ) -> Result<()> {
-        let Some(old) = old else { return self.check_room() };
+        let Some(old) = old else { return self.quota().check_room() };
         let (goes_back, accepted) =
             (matches!(code, Some(CodeRef::Previous)), BTreeSet::from_iter(&old.accept_from));
         let (was, is) = (&old.bounds, &new.bounds);
@@ -190,12 +197,12 @@ impl Edit<'_> {
             || new.config != old.config && !goes_back
             || new.accept_from.iter().any(|entry| !accepted.contains(entry))
         {
-            self.check_room()
+            self.quota().check_room()
         } else if is.is_paused && !was.is_paused || (&is.can, is.cpu_ms) != (&was.can, was.cpu_ms) {
             self.needing_no_room();
             Ok(())
         } else {
-            self.check_room_for(Growth::Answer(KEY_ROW_BYTES))
+            self.quota().check_room_for(Growth::Answer(KEY_ROW_BYTES))
         }
     }
 
@@ -222,12 +229,12 @@ impl Edit<'_> {
         if from == to.hash {
             return Ok(self.header.seq);
         }
-        self.check_room()?;
+        self.quota().check_room()?;
         self.check_declarations(Some(&moved[0].2), &to.manifest, moved.len())?;
         check_upgraded_schedules(&moved[0].2.schedules, &to.manifest.schedules, moved.len())?;
-        let joining = self.joining(Some(&moved[0].2), &to.manifest)?;
+        let joining = self.followed().joining(Some(&moved[0].2), &to.manifest)?;
         self.store_code(to)?;
-        self.begin_change(false)?;
+        self.followed().begin_change(false)?;
         let version = self.change_programs(true, |edit, version| {
             // Once for all, since each count is written with the manifest.
             let count = moved.len() as i64;
@@ -235,34 +242,34 @@ impl Edit<'_> {
             let mut released = BTreeMap::new();
             let (mut programs, row) = (Vec::with_capacity(moved.len()), Upgraded { code: to.hash, version });
             for (name, previous, old, is_paused) in moved {
-                edit.arm(&name, &to.manifest.schedules, is_paused)?;
+                edit.schedules().arm(&name, &to.manifest.schedules, is_paused)?;
                 if let Some(code) = edit.replace_previous(&name, Some(&previous))? {
                     *released.entry(code).or_default() += 1;
                 }
                 edit.count_manifest(&name, &old, -1);
                 edit.count_manifest(&name, &to.manifest, 1);
-                edit.note_deploy(&name, Some(&old), Some(&to.manifest));
+                edit.followed().note_deploy(&name, Some(&old), Some(&to.manifest));
                 edit.put(&UPGRADES, &name, &row);
-                edit.cache.set_program(&name, None, edit.setting.cache_bytes);
+                edit.cache.keep_program(&name, None, edit.setting.cache_bytes);
                 let manifest = if programs.is_empty() { to.manifest.clone() } else { Manifest::default() };
                 programs.push((name, Some(Program::without_settings(to.hash, manifest))));
             }
             released.into_iter().try_for_each(|(code, count)| edit.release_code(code, count))?;
             Ok(programs)
         })?;
-        self.begin_joining(joining);
+        self.followed().begin_joining(joining);
         Ok(version)
     }
 
     pub(super) fn remove_program(&mut self, name: Name) -> Result<Seq> {
         let old = absent_if_malformed(self.existing_program(&name).map(Some))?;
-        self.cancel_timers_of(&name)?;
-        self.arm(&name, &[], false)?;
+        self.timers().cancel_timers_of(&name)?;
+        self.schedules().arm(&name, &[], false)?;
         let bounds = old.as_ref().map_or_else(without_rights, |old| old.program.bounds.clone());
         self.write(&REMOVED_CONFINED, &name, (bounds != *Bounds::NONE).then_some(&bounds));
         self.put(&REMOVED, &name, &old.as_ref().map_or(Vec::new(), |old| old.program.accept_from.clone()));
-        self.cache.has_removed_programs = Some(true);
-        self.forget_spared_lines(&name)?;
+        *self.cache.has_removed_programs_mut() = Some(true);
+        self.logs().forget_spared_lines(&name)?;
         self.replace_program(name, old, None, Deployer::Owner)
     }
 
@@ -284,7 +291,8 @@ impl Edit<'_> {
         new: Option<(Program, Text)>,
         by: Deployer,
     ) -> Result<Seq> {
-        self.begin_deploy(old.as_ref().map(|old| &old.program), new.as_ref().map(|(new, _)| new))?;
+        self.followed()
+            .begin_deploy(old.as_ref().map(|old| &old.program), new.as_ref().map(|(new, _)| new))?;
         self.change_programs(false, |edit, seq| {
             let since = old.as_ref().map_or(seq, |old| old.since);
             let row = new.map(|(program, annotation)| {
@@ -293,13 +301,13 @@ impl Edit<'_> {
             let program = row.as_ref().map(|row| row.program.clone());
             edit.count_replacement(&name, old.as_deref(), program.as_ref(), by)?;
             let [old, new] = [&old, &row].map(|it| it.as_ref().map(|it| &it.program.manifest));
-            edit.note_deploy(&name, old, new);
+            edit.followed().note_deploy(&name, old, new);
             match &row {
                 Some(row) => edit.put(&PROGRAMS, &name, row),
                 None => edit.delete(&PROGRAMS, &name),
             }
             edit.delete(&UPGRADES, &name);
-            edit.cache.set_program(&name, row, edit.setting.cache_bytes);
+            edit.cache.keep_program(&name, row, edit.setting.cache_bytes);
             Ok(vec![(name, program)])
         })
     }
@@ -314,9 +322,9 @@ impl Edit<'_> {
         let seq = self.next_seq();
         let had_derived_values = self.header.cold.setup.deriving_programs > 0;
         let (programs, skips_triggers) = (write(self, seq)?, self.header.cold.life.restoring.is_some());
-        self.cache.followed_inputs = None;
-        programs.iter().for_each(|(name, _)| self.forget_failed_queries(name));
-        self.record_change(
+        *self.cache.followed_inputs_mut() = None;
+        programs.iter().for_each(|(name, _)| self.usage().forget_failed_queries(name));
+        self.changes().record_change(
             Change { seq, docs: Vec::new(), programs, skips_triggers, is_upgrade },
             had_derived_values,
         );
@@ -331,7 +339,7 @@ impl Edit<'_> {
         by: Deployer,
     ) -> Result<()> {
         self.cache
-            .declarations
+            .declarations_mut()
             .iter_mut()
             .for_each(|all| all.replace_settings(old.map(|it| &it.program), new));
         if let Some(old) = old {
@@ -360,10 +368,10 @@ impl Edit<'_> {
         let count = |programs: &mut u64, has_none: bool| {
             *programs = programs.saturating_add_signed(if has_none { 0 } else { step });
         };
-        count(&mut self.header.cold.setup.deriving_programs, !manifest.derives());
-        count(&mut self.header.cold.setup.triggering_programs, manifest.triggers.is_empty());
-        self.cache.declarations.iter_mut().for_each(|all| all.add(manifest, step));
-        match &mut self.cache.triggers {
+        count(self.header.deriving_programs_mut(), !manifest.derives());
+        count(self.header.triggering_programs_mut(), manifest.triggers.is_empty());
+        self.cache.declarations_mut().iter_mut().for_each(|all| all.add(manifest, step));
+        match self.cache.triggers_mut() {
             Some(triggers) if step > 0 => triggers.add(name, &manifest.triggers),
             Some(triggers) => triggers.remove(name, &manifest.triggers),
             None => {}

@@ -9,6 +9,7 @@ use tidewell_model::{Json, Text};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::format::rows::{FINGERPRINT_KEYS, StoredSecret};
+use crate::part;
 use crate::problem::{Result, absent_if_malformed};
 use crate::rules::Edit;
 use crate::rules::events::idempotency::Claim;
@@ -52,7 +53,7 @@ fn keyed(key: &blake3::Hash, bytes: &[u8]) -> u64 {
     )
 }
 
-impl Edit<'_> {
+impl Edit<'_, part::Keys> {
     pub(super) fn claim_of(
         &mut self,
         (user, key): (&Text, &Text),
@@ -88,7 +89,7 @@ impl Edit<'_> {
         let mut new = self.setting.keyring.fingerprint_keys();
         new.retain(|key| !kept.contains(key));
         if !new.is_empty() {
-            row.extend(new.iter().map(|key| self.encrypt(&Secret(key.to_string()))));
+            row.extend(new.iter().map(|key| self.secrets().encrypt(&Secret(key.to_string()))));
             self.put(&FINGERPRINT_KEYS, &(), &row);
         }
         Ok(())

@@ -10,6 +10,7 @@ use tidewell_model::{DocId, Json, Text};
 use super::changes::holds_any;
 use crate::format::Span;
 use crate::format::rows::GRAPH;
+use crate::part;
 use crate::problem::{Result, absent_if_malformed};
 use crate::rules::Edit;
 
@@ -85,11 +86,11 @@ impl FollowedInputs {
     }
 }
 
-impl Edit<'_> {
+impl Edit<'_, part::Followed> {
     pub fn bears_on_followed_values(&mut self, writes: &[(DocId, Option<Json>)]) -> Result<bool> {
         if writes.is_empty()
             || self.header.cold.setup.deriving_programs == 0
-            || !self.follows_derived_values()?
+            || !self.triggers().follows_derived_values()?
         {
             return Ok(false);
         }
@@ -108,15 +109,15 @@ impl Edit<'_> {
 
     /// As they were before this edit, which must not have changed the graph yet.
     pub(super) fn followed_inputs(&mut self) -> Result<&FollowedInputs> {
-        let inputs = match self.cache.followed_inputs.take() {
+        let inputs = match self.cache.followed_inputs_mut().take() {
             Some(inputs) => inputs,
             None => self.find_followed_inputs()?,
         };
-        Ok(self.cache.followed_inputs.insert(inputs))
+        Ok(self.cache.followed_inputs_mut().insert(inputs))
     }
 
     pub(super) fn note_stale_mark(&mut self, id: &DocId, stale: bool) {
-        match self.cache.followed_inputs.as_mut().filter(|inputs| inputs.ids.contains(id)) {
+        match self.cache.followed_inputs_mut().as_mut().filter(|inputs| inputs.ids.contains(id)) {
             Some(inputs) if stale => _ = inputs.stale.insert(id.clone()),
             Some(inputs) => _ = inputs.stale.remove(id),
             None => {}
@@ -126,14 +127,14 @@ impl Edit<'_> {
     /// For a value that is removed, or whose inputs are stored anew.
     pub(in crate::rules) fn outdate_followed_inputs(&mut self, id: &DocId) -> Result<()> {
         let is_known = self.cache.followed_inputs.as_ref().map(|it| it.may_be_any || it.ids.contains(id));
-        if is_known == Some(true) || is_known.is_some() && self.is_followed(id)? {
-            self.cache.followed_inputs = None;
+        if is_known == Some(true) || is_known.is_some() && self.triggers().is_followed(id)? {
+            *self.cache.followed_inputs_mut() = None;
         }
         Ok(())
     }
 
     fn find_followed_inputs(&mut self) -> Result<FollowedInputs> {
-        let (triggers, mut values) = (self.free_followers(MOST_VALUES + 1)?, Vec::new());
+        let (triggers, mut values) = (self.triggers().free_followers(MOST_VALUES + 1)?, Vec::new());
         if triggers.len() > MOST_VALUES {
             return Ok(FollowedInputs::any());
         }

@@ -8,6 +8,7 @@ use tidewell_model::wave::GraphNode;
 use tidewell_model::{DocId, ErrorCode, EventError, Name, Seq, mark};
 
 use crate::format::rows::{GAPS, GRAPH, GapKey, GraphRow};
+use crate::part;
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
@@ -15,7 +16,7 @@ fn key_of(program: &Name, prefix: &str, id: &DocId) -> GapKey {
     (program.clone(), (prefix.len() as u16, id.clone()))
 }
 
-impl Edit<'_> {
+impl Edit<'_, part::Followed> {
     /// A malformed row may have been stuck for any time.
     fn graph_row(&mut self, id: &DocId) -> Result<Option<GraphRow>> {
         match self.get(&GRAPH, id) {
@@ -61,8 +62,8 @@ impl Edit<'_> {
         let mut gaps = self.gaps(&key)?;
         gaps.push(event.id.clone());
         self.put_gaps(&key, &gaps);
-        self.header.cold.setup.has_had_gaps = true;
-        self.fail_unqueued(Event { source: Source::Gap(id.clone()), ..event }, error)
+        *self.header.has_had_gaps_mut() = true;
+        self.outcomes().fail_unqueued(Event { source: Source::Gap(id.clone()), ..event }, error)
     }
 
     /// The trigger is told of a change, so it can no longer be told of earlier ones.
@@ -117,5 +118,10 @@ impl Edit<'_> {
 
     fn put_gaps(&mut self, key: &GapKey, gaps: &Vec<EventId>) {
         if gaps.is_empty() { self.delete(&GAPS, key) } else { self.put(&GAPS, key, gaps) }
+    }
+
+    pub(in crate::rules) fn remove_node(&mut self, id: &DocId) -> Result<()> {
+        self.delete(&GRAPH, id);
+        self.outdate_followed_inputs(id)
     }
 }

@@ -6,6 +6,7 @@ use tidewell_model::request::{Expect, Guard, Request, Response};
 use tidewell_model::{ApiError, ErrorCode, Seq};
 
 use crate::format::rows::{FirstAnswer, SECRETS};
+use crate::part;
 use crate::problem::{Problem, Result};
 use crate::rules::events::refusals::kept_refusal;
 use crate::rules::{Claim, Edit};
@@ -13,7 +14,7 @@ use crate::rules::{Claim, Edit};
 /// Of what exists but has no version: a secret, or a program whose row is malformed.
 const UNKNOWN_VERSION: Seq = Seq::MAX;
 
-impl Edit<'_> {
+impl Edit<'_, part::Commits> {
     /// The inner error is kept under the key, so that an earlier attempt cannot take effect after it.
     pub fn write_guarded(
         &mut self,
@@ -21,13 +22,13 @@ impl Edit<'_> {
         Guard { user, key, expect }: Guard,
         new_claim: &mut Option<Claim>,
     ) -> Result<std::result::Result<Response, ApiError>> {
-        let claim = key.map(|key| self.claim_of((&user, &key), &write, expect)).transpose()?;
-        if let Some(answer) = self.first_answer(claim.as_ref())? {
+        let claim = key.map(|key| self.keys().claim_of((&user, &key), &write, expect)).transpose()?;
+        if let Some(answer) = self.keys().first_answer(claim.as_ref())? {
             return Ok(response_of(answer));
         }
         new_claim.clone_from(&claim);
         let answer = self.answer_to(write, expect)?;
-        self.keep_first_answer(claim, answer.clone());
+        self.keys().keep_first_answer(claim, answer.clone());
         Ok(response_of(answer))
     }
 
@@ -35,7 +36,7 @@ impl Edit<'_> {
         if let Request::Deploy { program, code, bounds, .. } = &write
             && bounds.by == Deployer::Customer
         {
-            self.check_customer(program, code.as_ref())?;
+            self.programs().check_customer(program, code.as_ref())?;
         }
         match self.unmet(&write, expect)? {
             Some(message) => Ok(FirstAnswer::Mismatch(message)),
@@ -56,21 +57,28 @@ impl Edit<'_> {
         }
         Ok(match write {
             Request::Deploy { program, code, config, accept_from, annotation, bounds } => {
-                let (code, seq) = self.deploy(program, code, config, accept_from, annotation, bounds)?;
+                let (code, seq) =
+                    self.programs().deploy(program, code, config, accept_from, annotation, bounds)?;
                 FirstAnswer::Deployed(code, seq)
             }
-            Request::Upgrade { from, to } => FirstAnswer::Deployed(to.hash, self.upgrade(from, &to)?),
-            Request::RemoveProgram(name) => FirstAnswer::Seq(self.remove_program(name)?),
-            Request::SetSecret { name, value } => FirstAnswer::Seq(self.set_secret(&name, value.as_ref())?),
+            Request::Upgrade { from, to } => {
+                FirstAnswer::Deployed(to.hash, self.programs().upgrade(from, &to)?)
+            }
+            Request::RemoveProgram(name) => FirstAnswer::Seq(self.programs().remove_program(name)?),
+            Request::SetSecret { name, value } => {
+                FirstAnswer::Seq(self.secrets().set_secret(&name, value.as_ref())?)
+            }
             ref retry @ (Request::RetryFailure(ref id) | Request::ForceRetry(ref id)) => {
                 let is_forced = matches!(retry, Request::ForceRetry(_));
-                let EventStatus { id, seq, .. } = self.retry_failure(id, is_forced)?;
+                let EventStatus { id, seq, .. } = self.failures().retry_failure(id, is_forced)?;
                 FirstAnswer::Retried(id, seq)
             }
-            Request::CancelTimer(due, number) => FirstAnswer::Seq(self.cancel_timer_at((due, number))?),
-            Request::CancelRequest(id) => FirstAnswer::Seq(self.cancel_request(&id)?),
-            Request::DismissFailure(id) => FirstAnswer::Seq(self.dismiss_failure(&id, false)?),
-            Request::ForceDismissal(id) => FirstAnswer::Seq(self.dismiss_failure(&id, true)?),
+            Request::CancelTimer(due, number) => {
+                FirstAnswer::Seq(self.timers().cancel_timer_at((due, number))?)
+            }
+            Request::CancelRequest(id) => FirstAnswer::Seq(self.requests().cancel_request(&id)?),
+            Request::DismissFailure(id) => FirstAnswer::Seq(self.failures().dismiss_failure(&id, false)?),
+            Request::ForceDismissal(id) => FirstAnswer::Seq(self.failures().dismiss_failure(&id, true)?),
             _ => return Err(Problem::refused(ErrorCode::BadRequest, "this request takes no guard")),
         })
     }

@@ -7,6 +7,7 @@ use tidewell_model::{DocId, Text};
 use super::put_back::{Effort, document_id};
 use crate::format::rows::{DOCS, INDEXES};
 use crate::format::{Span, successor};
+use crate::part;
 use crate::problem::Result;
 use crate::rules::Edit;
 
@@ -23,7 +24,7 @@ const SECTIONS: [(Table, u8, u8); 5] = [
     (Table::History, 0, u8::MAX),
 ];
 
-impl Edit<'_> {
+impl Edit<'_, part::Restore> {
     /// Returns where to go on, if there is more.
     pub(super) fn inspect(&self, after: Option<DocId>) -> Result<Option<Text>> {
         let mut effort = Effort::default();

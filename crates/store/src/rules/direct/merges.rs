@@ -7,6 +7,7 @@ use tidewell_model::wave::{ALL_STALE, ReadSet, Wave, Write};
 use tidewell_model::{DocId, Seq};
 
 use super::followed_inputs::FollowedInputs;
+use crate::part;
 use crate::problem::Result;
 use crate::rules::Edit;
 
@@ -49,7 +50,7 @@ fn last_change_before(wave: &Wave) -> Seq {
     if wave.writes.is_empty() { wave.seen } else { Seq::MAX }
 }
 
-impl Edit<'_> {
+impl Edit<'_, part::Followed> {
     /// Comes before the wave changes anything.
     pub(super) fn merges_of(&mut self, wave: &Wave) -> Merges {
         // A row that cannot be read must not fail a wave that can do without it.
@@ -57,12 +58,16 @@ impl Edit<'_> {
     }
 
     fn find_merges(&mut self, wave: &Wave) -> Result<Merges> {
-        if !self.follows_derived_values()? {
+        if !self.triggers().follows_derived_values()? {
             return Ok(Merges::default());
         }
         let behind = if self.header.stale_count == 0 { Behind::No } else { self.cache.behind };
         let has_changes = self.header.change_weight > 0;
-        let changes = if has_changes { self.changes()?.firing(last_change_before(wave)).count() } else { 0 };
+        let changes = if has_changes {
+            self.changes().unconsumed()?.firing(last_change_before(wave)).count()
+        } else {
+            0
+        };
         let runs = if wave.writes.is_empty() { 0 } else { wave.handled.len() };
         if behind == Behind::No && changes + runs < 2 {
             return Ok(Merges::default());
@@ -97,7 +102,7 @@ impl Edit<'_> {
     }
 
     pub(super) fn is_merged(&mut self, id: &DocId, merges: Merges) -> Result<bool> {
-        let may_be = merges.of_free || merges.of_others && !self.has_free_follower(id)?;
+        let may_be = merges.of_free || merges.of_others && !self.triggers().has_free_follower(id)?;
         Ok(may_be || self.header.stale_count > 0 && self.was_stuck_before(id, Seq::MAX).unwrap_or(true))
     }
 
@@ -105,8 +110,8 @@ impl Edit<'_> {
     pub(in crate::rules) fn note_how_far_behind(&mut self, wave: &Wave, merges: Merges) -> Result<()> {
         // A deploy may follow values of which the wave says nothing.
         let programs = ReadSet { all_programs: true, ..ReadSet::default() };
-        self.cache.behind = match wave.followed_are_current {
-            _ if wave.stale_count == 0 || self.conflicts(wave.seen, &programs)? => Behind::Unknown,
+        *self.cache.behind_mut() = match wave.followed_are_current {
+            _ if wave.stale_count == 0 || self.changes().conflicts(wave.seen, &programs)? => Behind::Unknown,
             true => Behind::No,
             false if merges.of_free => Behind::Unknown,
             false => Behind::ByOneStep,

@@ -14,6 +14,7 @@ use tidewell_model::{DocId, Name, Seq};
 use super::changes::holds_any;
 use crate::format::rows::{BIRTHS, GRAPH, NOTED_DEPLOYS, NOTES};
 use crate::format::{Notes, Span, name_in};
+use crate::part;
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
@@ -39,12 +40,12 @@ impl<'w> Search<'w> {
     }
 }
 
-impl Edit<'_> {
+impl Edit<'_, part::Followed> {
     fn takes_notes(&self) -> bool {
         self.header.cold.expiry.notes == Notes::Taken
     }
 
-    pub(super) fn note_write(&mut self, id: &DocId, seq: Seq) {
+    pub(in crate::rules) fn note_write(&mut self, id: &DocId, seq: Seq) {
         if self.takes_notes() && !id.is_derived() {
             self.put(&NOTES, id, &seq);
         }
@@ -65,7 +66,7 @@ impl Edit<'_> {
         // A restore fires nothing.
         if !born.is_empty() && self.header.cold.life.restoring.is_none() {
             born.iter().for_each(|id| self.put(&BIRTHS, id, &seq));
-            self.header.cold.expiry.notes = Notes::Taken;
+            *self.header.notes_mut() = Notes::Taken;
         }
         if self.takes_notes() && old.into_iter().chain(new).any(Manifest::derives) {
             self.put(&NOTED_DEPLOYS, name, &seq);
@@ -74,9 +75,9 @@ impl Edit<'_> {
 
     pub(in crate::rules) fn start_or_stop_notes(&mut self, wave: &Wave) -> Result<()> {
         if self.takes_notes() && self.leaves_a_first_value(wave)? || wave.needs_notes {
-            self.header.cold.expiry.notes = Notes::Taken;
+            *self.header.notes_mut() = Notes::Taken;
         } else if self.takes_notes() {
-            self.header.cold.expiry.notes = Notes::Spent;
+            *self.header.notes_mut() = Notes::Spent;
         }
         Ok(())
     }
@@ -98,7 +99,7 @@ impl Edit<'_> {
     }
 
     fn birth_of(&mut self, id: &DocId) -> Result<Option<Seq>> {
-        let may_have_one = self.takes_notes() && self.is_followed(id)?;
+        let may_have_one = self.takes_notes() && self.triggers().is_followed(id)?;
         if may_have_one { absent_if_malformed(self.stored.get(&BIRTHS, id)) } else { Ok(None) }
     }
 

@@ -4,10 +4,11 @@ use tidewell_model::bounds::Deployer;
 use tidewell_model::{CodeHash, ErrorCode, Json, Name};
 
 use crate::format::rows::{CODE_USES, Installed, PREVIOUS, Previous};
+use crate::part;
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
-impl Edit<'_> {
+impl Edit<'_, part::Programs> {
     pub(super) fn previous(&mut self, name: &Name, by: Deployer) -> Result<Previous> {
         self.existing_program(name)?;
         match self.get(&PREVIOUS, name)? {

@@ -18,10 +18,11 @@ use tidewell_model::{DocId, EventError, EventErrorCode, Json, Name, Seq, Text};
 use super::still_pending::PendingWork;
 use crate::format::rows::{DELETION_KEYS, DOCS, EARLY_TOKENS, EVENTS, HOOK_KEYS, PROGRAMS, REMOVED, SECRETS};
 use crate::format::{Deletion, Family, Header, Span, name_in, number_in};
+use crate::part;
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::events::queue::{decode_event, is_stand_in};
 use crate::rules::restore::{claim_of, refusal};
-use crate::rules::{Cache, Edit, being_deleted};
+use crate::rules::{Edit, being_deleted};
 
 const ROWS_PER_STEP: usize = 2_000;
 const BYTES_PER_STEP: usize = 2 << 20;
@@ -47,7 +48,7 @@ pub(super) fn document_id(key: &[u8]) -> Result<DocId> {
     str::from_utf8(key).ok().and_then(|id| DocId::new(id).ok()).ok_or(DOCS.malformed())
 }
 
-impl Edit<'_> {
+impl Edit<'_, part::Restore> {
     /// Returns the last document or name that it has dealt with, if the step has more, or what [`PutBack`] says.
     /// `searched` is how far the run has got in the queue. It may be forgotten between any two steps.
     pub(in crate::rules) fn put_back(
@@ -72,31 +73,36 @@ impl Edit<'_> {
                 if !is_ours {
                     return Err(taken_over(edit.space()));
                 }
-                edit.header.cold.life.restoring = None;
-                edit.leap_to(after_a_restore(edit.header.seq));
+                *edit.header.restoring_mut() = None;
+                let seq = after_a_restore(edit.header.seq);
+                edit.life().leap_to(seq);
                 edit.next_seq();
-                edit.forget_count()
+                edit.quota().forget_count()
             })?,
             _ if !is_ours => return Err(taken_over(self.space())),
             PutBack::KeepOnly { programs, secrets } => {
                 // A late copy must not forget the keys that have been put back since.
                 let claim = claim_of(run, KEEP_ONLY);
-                if self.earlier_answer(Some(&claim))?.is_some() {
+                if self.keys().earlier_answer(Some(&claim))?.is_some() {
                     return Ok(None);
                 }
                 if !self.fail_events_of_predecessors(&programs, searched)? {
                     return Ok(Some(Text::default()));
                 }
-                let mut stopped_at = self.remove_all_but(&PROGRAMS, &programs, Self::remove_program)?;
+                let mut stopped_at = self.remove_all_but(&PROGRAMS, &programs, |edit, name| {
+                    edit.programs().remove_program(name)
+                })?;
                 if stopped_at.is_none() {
-                    stopped_at =
-                        self.remove_all_but(&SECRETS, &secrets, |edit, name| edit.set_secret(&name, None))?;
+                    stopped_at = self.remove_all_but(&SECRETS, &secrets, |edit, name| {
+                        edit.secrets().set_secret(&name, None)
+                    })?;
                 }
-                if stopped_at.is_none() && !self.forget_handled_webhooks(ROWS_PER_STEP)? {
+                if stopped_at.is_none() && !self.posts().forget_handled_webhooks(ROWS_PER_STEP)? {
                     stopped_at = Some(Text::default());
                 }
                 if stopped_at.is_none() {
-                    self.remember_answer(Some(claim), Ok(self.header.seq));
+                    let seq = self.header.seq;
+                    self.keys().remember_answer(Some(claim), Ok(seq));
                 }
                 return Ok(stopped_at);
             }
@@ -148,7 +154,8 @@ impl Edit<'_> {
             })?;
         }
         let message = "its program was removed, and a restore has since brought back one of that name";
-        let have_failed = self.fail_queued(&seqs, &EventError::new(EventErrorCode::NoHandler, message))?;
+        let have_failed =
+            self.queue().fail_queued(&seqs, &EventError::new(EventErrorCode::NoHandler, message))?;
         Ok(!have_failed && *searched == Seq::MAX)
     }
 
@@ -156,7 +163,7 @@ impl Edit<'_> {
     fn put_program_back(&mut self, saved: SavedProgram) -> Result<Option<&'static str>> {
         let SavedProgram { name, code, config, accept_from, bounds: saved, annotation } = saved;
         let present = absent_if_malformed(self.program(&name))?;
-        let removed = self.bounds_at_removal(&name)?;
+        let removed = self.programs().bounds_at_removal(&name)?;
         let bounds = saved.within(present.as_ref().map_or(&removed, |it| &it.program.bounds));
         if bounds.can.as_ref().is_some_and(|can| can.check_code(self.space(), &name, &code.manifest).is_err())
         {
@@ -170,7 +177,7 @@ impl Edit<'_> {
         let remark = (bounds != saved || senders != accept_from).then_some(
             "keeps the narrower rights, `acceptFrom`, lower limit or pause that it was given later",
         );
-        self.deploy(
+        self.programs().deploy(
             name.clone(),
             Some(CodeRef::New(code)),
             Some(config),
@@ -178,16 +185,17 @@ impl Edit<'_> {
             Some(annotation),
             BoundsChange::to(bounds, Deployer::Admin),
         )?;
-        self.forget_previous(&name)?;
+        self.programs().forget_previous(&name)?;
         Ok(remark)
     }
 
     /// A late copy must not close a space that has been opened since.
     fn once(&mut self, run: u64, what: &str, step: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
         let claim = claim_of(run, what);
-        if self.earlier_answer(Some(&claim))?.is_none() {
+        if self.keys().earlier_answer(Some(&claim))?.is_none() {
             step(self)?;
-            self.remember_answer(Some(claim), Ok(self.header.seq));
+            let seq = self.header.seq;
+            self.keys().remember_answer(Some(claim), Ok(seq));
         }
         Ok(())
     }
@@ -202,22 +210,22 @@ impl Edit<'_> {
         }
         // No inspection reads the keys, and these may fall into a bad block.
         for step in [KEEP_ONLY, OPEN] {
-            self.earlier_answer(Some(&claim_of(run, step)))?;
+            self.keys().earlier_answer(Some(&claim_of(run, step)))?;
         }
         if self.header.cold.life.restoring.is_none() {
             // The triggers that earlier writes still owe must not be skipped with the restore's.
-            self.check_followed_values(true)?;
+            self.followed().check_followed_values(true)?;
         }
-        self.header.cold.life.restoring = Some(Restoring::PutBack(run));
+        *self.header.restoring_mut() = Some(Restoring::PutBack(run));
         self.next_seq();
-        self.end_lease("its space is being restored")?;
-        *self.cache = Cache::default();
+        self.lease().end_lease("its space is being restored")?;
+        self.cache.clear();
         Ok(())
     }
 
-    fn remove_all_but<R, T>(
+    fn remove_all_but<R, T, O>(
         &mut self,
-        family: &Family<Name, R>,
+        family: &Family<Name, R, O>,
         kept: &BTreeSet<Name>,
         remove: impl Fn(&mut Self, Name) -> Result<T>,
     ) -> Result<Option<Text>> {
@@ -236,14 +244,14 @@ impl Edit<'_> {
         if let Some(name) = SECRETS.own_key(*table, key).and_then(name_in) {
             // The operator has accepted that one which cannot be opened stays as it is.
             if let Ok(secret) = SECRETS.decode(value).and_then(|stored| self.decrypt(&stored)) {
-                self.set_secret(&name, Some(&secret))?;
+                self.secrets().set_secret(&name, Some(&secret))?;
             }
         } else if let Some(key) = DELETION_KEYS.own_key(*table, key) {
-            self.put_scanned(&DELETION_KEYS, key, &DELETION_KEYS.decode(value)?);
+            self.put_foreign(&DELETION_KEYS, key, &DELETION_KEYS.decode(value)?);
         } else if let Some(key) = EARLY_TOKENS.own_key(*table, key) {
-            self.put_scanned(&EARLY_TOKENS, key, &0u64);
+            self.put_foreign(&EARLY_TOKENS, key, &0u64);
         } else if let Some(key) = HOOK_KEYS.own_key(*table, key) {
-            self.restore_hook_key(key, value)?;
+            self.posts().restore_hook_key(key, value)?;
         } else if *table == Table::Spaces {
             // Not before, or a run that was interrupted would leave an empty space to the wrong tenant.
             self.take_into_use();
@@ -256,13 +264,14 @@ impl Edit<'_> {
     /// one that the backup knows as former, so the later of the two stays.
     fn go_on_from(&mut self, Header { hot, cold }: Header) {
         if hot.seq >= self.header.seq {
-            self.leap_to(self.leap_from(hot.seq));
+            let seq = self.leap_from(hot.seq);
+            self.life().leap_to(seq);
         }
         if let Some(saved) = cold.life.deletion {
             let own = self.header.cold.life.deletion.unwrap_or(Deletion { seq: self.header.seq, ..saved });
             let seq = if saved.tenant > own.tenant { self.header.seq } else { own.seq };
             let (tenant, tokens_from) = (own.tenant, own.tokens_from).max((saved.tenant, saved.tokens_from));
-            self.header.cold.life.deletion = Some(Deletion { seq, tenant, tokens_from, ..own });
+            *self.header.deletion_mut() = Some(Deletion { seq, tenant, tokens_from, ..own });
         }
     }
 
@@ -292,7 +301,7 @@ impl Edit<'_> {
         writes.retain(|id, _| stopped_at.as_ref().is_none_or(|last| id <= last));
         let (writes, user) = (Vec::from_iter(writes), Text::default());
         let commit = Commit { expect: Vec::new(), writes, user, key: None, skips_triggers: true };
-        self.commit(commit, &mut None)?.map_err(Problem::Refused)?;
+        self.commits().commit(commit, &mut None)?.map_err(Problem::Refused)?;
         Ok(stopped_at.map(|id| id.as_str().into()))
     }
 }

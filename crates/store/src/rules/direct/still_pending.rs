@@ -61,7 +61,7 @@ impl<'a> PendingWork<'a> {
         Ok(now.map(|now| (now.set_at, &now.letter) == (saved.set_at, &saved.letter)))
     }
 
-    fn find<R: Row>(&mut self, family: &Family<(u64, u64), R>, number: u64) -> Result<Option<R>> {
+    fn find<R: Row, O>(&mut self, family: &Family<(u64, u64), R, O>, number: u64) -> Result<Option<R>> {
         if !self.places.contains_key(&family.tag) {
             let places = self.places.entry(family.tag).or_default();
             self.stored.scan(family, &Span::all(), |key, _| {

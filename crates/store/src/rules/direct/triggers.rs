@@ -20,6 +20,7 @@ use super::followers::Followers;
 use super::merges::Merges;
 use crate::format::Span;
 use crate::format::rows::{PROGRAMS, Stamp, ValueChange, values_of};
+use crate::part;
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
@@ -198,7 +199,7 @@ struct Origin {
     is_merged: bool,
 }
 
-impl Edit<'_> {
+impl Edit<'_, part::Triggers> {
     pub(super) fn firings_of_commit(&mut self, writes: &[(DocId, Option<Json>)]) -> Result<Firings> {
         let mut firings = Firings::default();
         for (at, (id, value)) in writes.iter().enumerate() {
@@ -218,7 +219,7 @@ impl Edit<'_> {
         &mut self,
         wave: &Wave,
     ) -> Result<std::result::Result<Firings, Verdict>> {
-        let mut firings = Firings { merges: self.merges_of(wave), ..Firings::default() };
+        let mut firings = Firings { merges: self.followed().merges_of(wave), ..Firings::default() };
         for (at, write) in wave.writes.iter().enumerate() {
             let (hops, is_merged) = (write.hops.through_change(), !write.is_of_one_run(wave));
             let origin = Origin { write: Some(at), hops, is_initial: false, is_merged };
@@ -229,7 +230,7 @@ impl Edit<'_> {
             }
         }
         let barrier = self.barrier_of(wave);
-        let Some(initial) = self.initial_values(wave)? else { return Ok(Err(Verdict::Conflict)) };
+        let Some(initial) = self.followed().initial_values(wave)? else { return Ok(Err(Verdict::Conflict)) };
         for (at, update) in (0..).zip(&wave.derived) {
             let Some((id, value, hops)) = update.written() else { continue };
             if !self.is_followed(id)? {
@@ -241,11 +242,11 @@ impl Edit<'_> {
             {
                 return Ok(Err(Verdict::Conflict));
             }
-            let telling = self.telling(barrier, id)?;
+            let telling = self.followed().telling(barrier, id)?;
             if telling == Telling::Silent {
                 continue;
             }
-            let is_merged = telling == Telling::Gap || self.is_merged(id, firings.merges)?;
+            let is_merged = telling == Telling::Gap || self.followed().is_merged(id, firings.merges)?;
             let origin = Origin {
                 write: None,
                 hops: hops.through_change(),
@@ -296,9 +297,9 @@ impl Edit<'_> {
 
     /// The executor sends no value that is too large for the triggers that it knows, but a deploy may have added some.
     fn has_outgrown(&mut self, wave: &Wave, id: &DocId, value: &Json) -> Result<bool> {
-        let (space, triggers) = (self.space(), Vec::from_iter(self.triggers()?.matching(id).cloned()));
+        let (space, triggers) = (self.space(), Vec::from_iter(self.all_triggers()?.matching(id).cloned()));
         Ok(self.is_too_much(&triggers, |audience| audience.weight_of_value(space, id, value.byte_len()))?
-            && self.conflicts(wave.seen, &ReadSet { all_programs: true, ..ReadSet::default() })?)
+            && self.changes().conflicts(wave.seen, &ReadSet { all_programs: true, ..ReadSet::default() })?)
     }
 
     /// Adds a firing, and says whether all are still within the limit.
@@ -323,7 +324,7 @@ impl Edit<'_> {
             return Ok(None);
         }
         let stored = self.stored;
-        let mut matching = self.triggers()?.programs.selecting(id).peekable();
+        let mut matching = self.all_triggers()?.programs.selecting(id).peekable();
         if matching.peek().is_none() {
             return Ok(None);
         }
@@ -369,7 +370,8 @@ impl Edit<'_> {
                 .try_for_each(|(prefix, program)| self.tell(&change, prefix, program, None))?;
             deferred.extend(is_deferred.then_some(change));
         }
-        firings.missed.iter().try_for_each(|program| self.note_miss(program, self.before.seq))?;
+        let after = self.before.seq;
+        firings.missed.iter().try_for_each(|program| self.quota().note_miss(program, after))?;
         self.defer(&deferred, firings.left_out)
     }
 
@@ -382,9 +384,9 @@ impl Edit<'_> {
         commit: Option<(Stamp, Seq)>,
     ) -> Result<()> {
         let (stamp, seq) = commit.unzip();
-        let is_for_predecessor = seq.is_some() && self.successor_since(&program)? > seq;
+        let is_for_predecessor = seq.is_some() && self.programs().successor_since(&program)? > seq;
         if !change.is_gap && !is_for_predecessor {
-            self.outdate_gaps(&program, &prefix, &change.id)?;
+            self.followed().outdate_gaps(&program, &prefix, &change.id)?;
         }
         let Stamp { at: accepted_at, doubt, moment, .. } = stamp.unwrap_or(Stamp::at(self.setting.now));
         let event = Event {
@@ -399,17 +401,17 @@ impl Edit<'_> {
             _ if is_for_predecessor => {
                 let message =
                     format!("the program {:?} was removed before it was told of this", event.program);
-                self.fail_unqueued(event, EventError::new(EventErrorCode::NoHandler, message))
+                self.outcomes().fail_unqueued(event, EventError::new(EventErrorCode::NoHandler, message))
             }
-            Some(error) if change.is_gap => self.list_gap(event, &change.id, error.clone()),
-            Some(error) => self.fail_unqueued(event, error.clone()),
-            None => self.accept(event),
+            Some(error) if change.is_gap => self.followed().list_gap(event, &change.id, error.clone()),
+            Some(error) => self.outcomes().fail_unqueued(event, error.clone()),
+            None => self.queue().accept(event),
         }
     }
 
     /// Those of the documents whose change may fire a trigger. Any may be what a derived value reads.
     pub fn with_triggers(&mut self, mut ids: Vec<DocId>) -> Result<Vec<DocId>> {
-        let triggers = self.triggers()?;
+        let triggers = self.all_triggers()?;
         ids.retain(|id| !triggers.on_derived_values.is_empty() || triggers.matching(id).next().is_some());
         Ok(ids)
     }
@@ -422,7 +424,7 @@ impl Edit<'_> {
         if changes.is_empty() {
             return Ok(Vec::new());
         }
-        let (triggers, mut by_prefix) = (self.triggers()?, BTreeMap::new());
+        let (triggers, mut by_prefix) = (self.all_triggers()?, BTreeMap::new());
         for (id, bytes) in changes {
             for all in triggers.programs.selecting(id) {
                 by_prefix.entry(all.first()).or_insert((all, 0)).1 += bytes;
@@ -435,11 +437,11 @@ impl Edit<'_> {
     }
 
     pub(super) fn is_followed(&mut self, id: &str) -> Result<bool> {
-        Ok(self.follows_derived_values()? && self.triggers()?.matching(id).next().is_some())
+        Ok(self.follows_derived_values()? && self.all_triggers()?.matching(id).next().is_some())
     }
 
     pub(super) fn has_free_follower(&mut self, id: &str) -> Result<bool> {
-        for program in Vec::from_iter(self.triggers()?.matching(id).map(|(_, program)| program.clone())) {
+        for program in Vec::from_iter(self.all_triggers()?.matching(id).map(|(_, program)| program.clone())) {
             if !self.is_confined(&program)? {
                 return Ok(true);
             }
@@ -449,11 +451,12 @@ impl Edit<'_> {
 
     pub(super) fn is_followed_only_by(&mut self, id: &str, prefixes: &[Text]) -> Result<bool> {
         Ok(self.is_followed(id)?
-            && self.triggers()?.matching(id).all(|(prefix, _)| prefixes.contains(prefix)))
+            && self.all_triggers()?.matching(id).all(|(prefix, _)| prefixes.contains(prefix)))
     }
 
     pub fn follows_derived_values(&mut self) -> Result<bool> {
-        Ok(self.header.cold.setup.triggering_programs > 0 && !self.triggers()?.on_derived_values.is_empty())
+        Ok(self.header.cold.setup.triggering_programs > 0
+            && !self.all_triggers()?.on_derived_values.is_empty())
     }
 
     /// The first triggers on derived values of programs that are not confined.
@@ -462,7 +465,7 @@ impl Edit<'_> {
         while free.len() < most
             && self.follows_derived_values()?
             && let Some(trigger) =
-                self.triggers()?.on_derived_values.range((after, Bound::Unbounded)).next().cloned()
+                self.all_triggers()?.on_derived_values.range((after, Bound::Unbounded)).next().cloned()
         {
             if !self.is_confined(&trigger.1)? {
                 free.push(trigger.clone());
@@ -472,7 +475,7 @@ impl Edit<'_> {
         Ok(free)
     }
 
-    fn triggers(&mut self) -> Result<&Triggers> {
+    fn all_triggers(&mut self) -> Result<&Triggers> {
         if self.cache.triggers.is_none() {
             let mut triggers = Triggers::default();
             self.stored.scan(&PROGRAMS, &Span::all(), |key, row| {
@@ -481,8 +484,8 @@ impl Edit<'_> {
                 }
                 Ok(true)
             })?;
-            self.cache.triggers = Some(triggers);
+            *self.cache.triggers_mut() = Some(triggers);
         }
-        Ok(self.cache.triggers.get_or_insert_default())
+        Ok(self.cache.triggers_mut().get_or_insert_default())
     }
 }

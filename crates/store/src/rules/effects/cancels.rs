@@ -4,10 +4,11 @@ use tidewell_model::event::Event;
 use tidewell_model::{Doubt, Text};
 
 use crate::format::rows::{Deadline, NamedTimer, Stamp, TIMER_KEYS, timer_name};
+use crate::part;
 use crate::problem::{Result, absent_if_malformed};
 use crate::rules::Edit;
 
-impl Edit<'_> {
+impl Edit<'_, part::Timers> {
     /// Frees the key. Unless `cause` was in time, the timer goes on under its number.
     pub(in crate::rules) fn cancel_timer(&mut self, cause: &Event, key: &Text) -> Result<()> {
         if self.header.cold.schedule.timers == 0 {

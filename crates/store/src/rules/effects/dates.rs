@@ -8,6 +8,7 @@ use tidewell_model::version::SIXTH;
 use tidewell_model::{Doubt, Millis, Name, UnixMs};
 
 use crate::format::rows::{VACATED, Vacated};
+use crate::part;
 use crate::problem::{Result, absent_if_malformed};
 use crate::rules::Edit;
 
@@ -17,21 +18,24 @@ pub const CLEAR_GAP: Millis = 2 * Doubt::TOLERANCE;
 /// In place of a time, for what happens at version 6. It follows each letter that names no tenant, whatever its date.
 pub const AFTER_ALL_DATES: UnixMs = UnixMs::MAX;
 
-impl Edit<'_> {
+impl<P> Edit<'_, P> {
     pub(super) fn dated(&self, target: &Name, parcel: Parcel, date: UnixMs) -> Parcel {
         if self.tells_tenants_to(target) { parcel.sent_by(self.tenant(), date) } else { parcel }
     }
+}
 
+impl Edit<'_, part::Inbox> {
     fn vacated_at(&mut self) -> Result<UnixMs> {
         if self.cache.vacated_at.is_none() && self.header.cold.life.deletion.is_some() {
-            self.cache.vacated_at = Some(absent_if_malformed(self.get(&VACATED, &()))?.map_or(0, |it| it.0));
+            *self.cache.vacated_at_mut() =
+                Some(absent_if_malformed(self.get(&VACATED, &()))?.map_or(0, |it| it.0));
         }
         Ok(self.cache.vacated_at.unwrap_or(0))
     }
 
     pub(in crate::rules) fn set_vacated_at(&mut self, time: UnixMs) {
         self.put(&VACATED, &(), &Vacated(time));
-        self.cache.vacated_at = Some(time);
+        *self.cache.vacated_at_mut() = Some(time);
     }
 
     /// Makes the deletion last until all that was sent before it is clearly older than its end.
@@ -48,11 +52,11 @@ impl Edit<'_> {
         let now = self.setting.now;
         if self.was_vacated_by_a_fast_clock()? {
             self.outlast_strangers_letters();
-            self.cache.drained_at = None;
+            *self.cache.drained_at_mut() = None;
         }
         // The wall clock may stand still, as in users' tests.
         let longest_wait = CLEAR_GAP + (now.latest() - now.earliest());
-        let has_waited = now.mono >= *self.cache.drained_at.get_or_insert(now.mono) + longest_wait;
+        let has_waited = now.mono >= *self.cache.drained_at_mut().get_or_insert(now.mono) + longest_wait;
         let must_wait = now.earliest() < self.vacated_at()? && !has_waited;
         if !must_wait {
             self.set_vacated_at(now.earliest());

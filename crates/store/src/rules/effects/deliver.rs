@@ -17,13 +17,14 @@ use tidewell_model::{Cause, EventError, EventErrorCode, Json, Name, Tenant, Unix
 
 use super::outbox::GAP;
 use crate::format::rows::{Installed, MARKS, OLD_MARKS};
+use crate::part;
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::{Edit, Growth};
 
 const UNTOLD: &str =
     "the event failed; a confined or removed program is not told why, but the list of failures is";
 
-impl Edit<'_> {
+impl Edit<'_, part::Inbox> {
     pub fn deliver(&mut self, source: &Name, mut after: RowPlace, rows: Vec<OutboxRow>) -> Result<Mark> {
         // A bounce only brings back what the space had stored, and must not fill the space that refused it.
         let mut mark = self.needing_no_room().mark_of(source)?;
@@ -42,8 +43,10 @@ impl Edit<'_> {
                 Parcel::Letter { letter, .. }
                 | Parcel::Retry { letter, .. }
                 | Parcel::LetterOfTenant { letter, .. } => self.must_wait(source, letter)?,
-                Parcel::Reply { .. } => !self.has_room_for(Growth::Arrival)?,
-                Parcel::Farewell(next) if after == mark.head() => !self.take_farewell(source, *next)?,
+                Parcel::Reply { .. } => !self.quota().has_room_for(Growth::Arrival)?,
+                Parcel::Farewell(next) if after == mark.head() => {
+                    !self.outbox().take_farewell(source, *next)?
+                }
                 _ => false,
             };
             if after != mark.head() || must_wait || mark.is_lost() && !row.place.is_filler() {
@@ -64,10 +67,10 @@ impl Edit<'_> {
         // A deletion that bids farewell must know of a source whose very first letter has to wait.
         if mark.head() != old_head
             || self.exchanges_farewells_with(source)
-                && self.row_of_partner(&MARKS, |cache| &mut cache.marks, source)?.is_none()
+                && self.row_of_partner(&MARKS, |cache| cache.marks_mut(), source)?.is_none()
         {
             self.put(&MARKS, source, &mark);
-            self.cache.marks.set(source, mark.clone());
+            self.cache.marks_mut().set(source, mark.clone());
         }
         Ok(mark.with(earlier))
     }
@@ -76,13 +79,14 @@ impl Edit<'_> {
         // All the space's sends to itself would wait behind one, so its holder fails their runs instead.
         let is_behind = source != self.space()
             && !self.header.is_being_deleted()
-            && (self.is_behind(&letter.program, limits::PENDING_EVENTS_FOR_EFFECTS)
-                || self.has_full_account(&letter.program)? && !self.is_cut_off(&letter.program)?);
-        Ok(is_behind || !self.has_room_for(Growth::Arrival)?)
+            && (self.queue().is_behind(&letter.program, limits::PENDING_EVENTS_FOR_EFFECTS)
+                || self.quota().has_full_account(&letter.program)?
+                    && !self.quota().is_cut_off(&letter.program)?);
+        Ok(is_behind || !self.quota().has_room_for(Growth::Arrival)?)
     }
 
     pub fn mark_of(&mut self, source: &Name) -> Result<Mark> {
-        Ok(self.row_of_partner(&MARKS, |cache| &mut cache.marks, source)?.unwrap_or_default())
+        Ok(self.row_of_partner(&MARKS, |cache| cache.marks_mut(), source)?.unwrap_or_default())
     }
 
     /// A restore may bring a row back whose leadership has left the mark. `earlier` gathers the places that show it.
@@ -97,9 +101,9 @@ impl Edit<'_> {
 
     /// The source has deleted the rows `first ..= last`, which this space had taken before it was rolled back.
     fn report_gap(&mut self, source: &Name, first: u64, last: u64) -> Result<()> {
-        self.notice_rollback(0, format!("it lacks the effects {first} to {last} from {source:?}"));
+        self.life().notice_rollback(0, format!("it lacks the effects {first} to {last} from {source:?}"));
         if last - first < GAP / 2 {
-            self.send(source, Hops::NONE, Cause::NONE, Parcel::Missed { first, last })?;
+            self.outbox().send(source, Hops::NONE, Cause::NONE, Parcel::Missed { first, last })?;
         }
         Ok(())
     }
@@ -109,7 +113,7 @@ impl Edit<'_> {
         source: &Name,
         OutboxRow { place, hops, parcel, cause, .. }: OutboxRow,
     ) -> Result<()> {
-        if self.is_for_former_tenant(source, &parcel)? {
+        if self.deletion().is_for_former_tenant(source, &parcel)? {
             return Ok(());
         }
         let cause = cause.whole(Some((source, place.leadership)));
@@ -126,17 +130,17 @@ impl Edit<'_> {
                 if let Some(reason) = self.reason_to_refuse(source, tenant, &sender, &letter, date)? {
                     mark!("an effect bounces");
                     let bounce = Parcel::Bounce { place, sender, attempt, letter, reason };
-                    return self.send(source, hops.through_send(), cause, bounce).map(drop);
+                    return self.outbox().send(source, hops.through_send(), cause, bounce).map(drop);
                 }
                 if attempt > 1 {
-                    self.give_seed(&id);
+                    self.failures().give_seed(&id);
                 }
                 let from = Source::effect(source.clone(), tenant, sender);
                 let mut event =
                     self.new_event(letter.program, letter.stream.as_str().into(), letter.payload, from);
                 (event.id, event.attempt, event.hops, event.reply_to) = (id, attempt, hops, letter.reply_to);
                 event.cause = cause;
-                self.accept(event)
+                self.queue().accept(event)
             }
             Parcel::Reply { program, reply_to, outcome, answers } => {
                 let outcome = self.as_shown_to(&program, outcome)?;
@@ -146,7 +150,7 @@ impl Edit<'_> {
             Parcel::Bounce { place, sender, attempt, letter, reason } => {
                 let error = EventError::new(EventErrorCode::Undeliverable, reason);
                 let reply_to = letter.reply_to.clone();
-                self.list_undeliverable(
+                self.failures().list_undeliverable(
                     source,
                     place,
                     (&sender, attempt),
@@ -161,12 +165,12 @@ impl Edit<'_> {
             Parcel::Inquiry | Parcel::Farewell(_) => Ok(()),
             Parcel::GivenUp { first, last } => {
                 if self.header.cold.life.is_in_use {
-                    self.list_given_up(source, first, last);
+                    self.failures().list_given_up(source, first, last);
                 }
                 Ok(())
             }
             Parcel::Missed { first, last } => {
-                self.list_missed(source, first, last);
+                self.failures().list_missed(source, first, last);
                 Ok(())
             }
         }
@@ -175,7 +179,7 @@ impl Edit<'_> {
     /// A result and a rejection are what a handler chose to answer. Any other error may quote whatever it read.
     /// A program that is gone may have been confined, and a retry gives its reply to the next of that name.
     fn as_shown_to(&mut self, program: &Name, outcome: Outcome) -> Result<Outcome> {
-        if self.has_full_account(program)? && self.is_cut_off(program)? {
+        if self.quota().has_full_account(program)? && self.quota().is_cut_off(program)? {
             let message = "the send was answered, but the program is cut off and has no room for the answer";
             return Ok(Err(Box::new(EventError::new(EventErrorCode::LimitExceeded, message))));
         }
@@ -219,7 +223,8 @@ impl Edit<'_> {
             }
             // Within the space, a bounce takes the owner's room, so the account is used up first.
             Some(_)
-                if self.is_cut_off(program)? && (source != space || self.has_full_account(program)?) =>
+                if self.quota().is_cut_off(program)?
+                    && (source != space || self.quota().has_full_account(program)?) =>
             {
                 Some(format!(
                     "the confined program \"{space}/{program}\" takes no sends, since its events fill its space"
@@ -236,11 +241,11 @@ impl Edit<'_> {
 
     /// It answers the letter with this number.
     fn accept_reply_from(&mut self, source: &Name, number: u64, reply: Event) -> Result<()> {
-        if !self.is_for_predecessor(&reply.program, source, number)? {
-            return self.accept(reply);
+        if !self.programs().is_for_predecessor(&reply.program, source, number)? {
+            return self.queue().accept(reply);
         }
         let message = format!("the program {:?} was removed before its send was answered", reply.program);
-        self.fail_unqueued(reply, EventError::new(EventErrorCode::Undeliverable, message))
+        self.outcomes().fail_unqueued(reply, EventError::new(EventErrorCode::Undeliverable, message))
     }
 
     /// For the letter with this number, which will never reach `target`.
@@ -266,7 +271,7 @@ impl Edit<'_> {
         outcome: &Outcome,
     ) -> Result<()> {
         let reply = self.reply(hops, cause, program, reply_to, outcome);
-        self.accept(reply)
+        self.queue().accept(reply)
     }
 
     fn reply(
@@ -291,5 +296,14 @@ impl Edit<'_> {
         let mut event = self.new_event(program, reply_to.stream.as_str().into(), payload, Source::Reply);
         (event.hops, event.cause) = (hops, cause);
         event
+    }
+
+    /// Nothing else tells which of the source's rows have arrived, so it is to set all of them aside.
+    pub fn give_up_mark(&mut self, source: &Name) {
+        if self.mark_of(source).is_err_and(|it| it.is_damage()) {
+            let lost = Mark::lost(self.setting.leadership);
+            self.put(&MARKS, source, &lost);
+            self.cache.marks_mut().set(source, lost);
+        }
     }
 }

@@ -10,10 +10,11 @@ use tidewell_model::version::SIXTH;
 use tidewell_model::{Cause, EventError, EventErrorCode, Name, Tenant, mark};
 
 use crate::format::rows::{FAREWELLS, Farewell, OUTBOX};
+use crate::part;
 use crate::problem::{Result, absent_if_malformed};
 use crate::rules::Edit;
 
-impl Edit<'_> {
+impl<P> Edit<'_, P> {
     pub(in crate::rules) fn tells_tenants_to(&self, partner: &Name) -> bool {
         partner != self.space()
     }
@@ -26,7 +27,9 @@ impl Edit<'_> {
     pub(in crate::rules) fn exchanges_farewells_with(&self, partner: &Name) -> bool {
         self.has_farewells() && self.tells_tenants_to(partner)
     }
+}
 
+impl Edit<'_, part::Outbox> {
     /// For the target of a delayed send, whose deletion must know of this space before any letter has come.
     pub(super) fn make_known_to(&mut self, target: &Name) -> Result<()> {
         if self.exchanges_farewells_with(target) && self.last_row_for(target)?.is_none() {
@@ -36,7 +39,7 @@ impl Edit<'_> {
     }
 
     pub(in crate::rules) fn bid_farewell(&mut self, partner: &Name) -> Result<()> {
-        if !self.outgoing.contains_key(partner) {
+        if !self.gathered.outgoing.contains_key(partner) {
             self.send(partner, Hops::NONE, Cause::NONE, Parcel::Farewell(self.tenant()))?;
             self.disown_rows_for(partner);
         }

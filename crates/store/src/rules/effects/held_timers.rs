@@ -8,6 +8,7 @@ use tidewell_model::{Doubt, Millis, Now, UnixMs, mark};
 
 use crate::format::rows::{HELD, NamedTimer, OPEN, TIMER_KEYS, TIMERS, TimerKey};
 use crate::format::{Batch, Stopwatch, TimeCheck};
+use crate::part;
 use crate::problem::Result;
 use crate::rules::Edit;
 
@@ -21,7 +22,7 @@ fn age(event: &Event, now: Now) -> Millis {
     event.moment.and_then(|moment| now.moment.since(moment)).unwrap_or(0)
 }
 
-impl Edit<'_> {
+impl Edit<'_, part::Timers> {
     fn last_time_check(&self) -> Option<TimeCheck> {
         let now = self.setting.now;
         let moment = Moment { ms: now.checked_until()?, ..now.moment };
@@ -32,9 +33,9 @@ impl Edit<'_> {
     pub(in crate::rules) fn record_time_check(&mut self) {
         let [newer, older] = self.header.checks;
         if self.header.pending_events == 0 {
-            self.header.checks = [None; 2];
+            *self.header.checks_mut() = [None; 2];
         } else if let Some(check) = self.setting.now.unchecked_from.and(self.last_time_check()) {
-            self.header.checks =
+            *self.header.checks_mut() =
                 [Some(check), newer.filter(|it| it.moment.line != check.moment.line).or(older)];
         }
     }
@@ -84,7 +85,7 @@ impl Edit<'_> {
         let (now, stopwatch) = (self.setting.now, self.read_stopwatch());
         let began = unless_moved(cause.accepted_at, now.wall.saturating_sub(age(cause, now)));
         let due = stopwatch.reading_at(began).saturating_add(delay).min(HELD);
-        self.header.cold.schedule.stopwatch = Some(Stopwatch { next: stopwatch.next.min(due), ..stopwatch });
+        *self.header.stopwatch_mut() = Some(Stopwatch { next: stopwatch.next.min(due), ..stopwatch });
         Ok(HELD + due)
     }
 
@@ -99,8 +100,7 @@ impl Edit<'_> {
         let is_wanted = |(at, number): TimerKey| at <= reading || number <= batch.last_timer;
         let (mut due, next) = self.take_timers(span, is_wanted, budget)?;
         let batch = if is_checked && *budget > 0 { self.all_held_timers() } else { batch };
-        self.header.cold.schedule.stopwatch =
-            next.map(|next| Stopwatch { next: next - HELD, batch, ..stopwatch });
+        *self.header.stopwatch_mut() = next.map(|next| Stopwatch { next: next - HELD, batch, ..stopwatch });
         for (held @ (at, number), timer) in due.split_off(due.partition_point(|&((at, _), _)| at <= reading))
         {
             let name = self.take_name(held, &timer)?;

@@ -16,6 +16,7 @@ use tidewell_model::{Cause, ErrorCode, EventError, EventErrorCode, Leadership, M
 
 use crate::format::rows::{PendingRequest, REQUESTS, RequestKey};
 use crate::format::{Span, pair_in};
+use crate::part;
 use crate::problem::{Problem, Result};
 use crate::rules::{Edit, Growth};
 use crate::{Host, HttpJob, HttpTicket};
@@ -48,7 +49,7 @@ pub struct Due {
 type Permitted<T> = std::result::Result<T, EventError>;
 type Moved = Vec<(RequestKey, Host)>;
 
-impl Edit<'_> {
+impl Edit<'_, part::Requests> {
     /// The seq and leadership name the request for good: they are in its idempotency key, and in the id of its failure.
     pub(in crate::rules) fn add_request(
         &mut self,
@@ -60,7 +61,7 @@ impl Edit<'_> {
         attempt: u32,
     ) {
         let (now, queued_at) = (self.setting.now.wall, self.header.seq);
-        self.header.cold.http.requests += 1;
+        *self.header.requests_mut() += 1;
         self.schedule_request(
             (now, seq),
             &PendingRequest {
@@ -79,14 +80,15 @@ impl Edit<'_> {
     }
 
     fn schedule_request(&mut self, key: RequestKey, pending: &PendingRequest) {
-        self.header.cold.http.request_floor = self.header.cold.http.request_floor.min(key.0);
-        self.first_request = Some(self.first_request.map_or(key, |first| first.min(key)));
+        *self.header.request_floor_mut() = self.header.cold.http.request_floor.min(key.0);
+        *self.gathered.first_request_mut() =
+            Some(self.gathered.first_request.map_or(key, |first| first.min(key)));
         self.needing_no_room().put(&REQUESTS, &key, pending);
     }
 
     pub(super) fn remove_request(&mut self, key: RequestKey, request: Option<&HttpRequest>) {
-        self.forget_carried(key.1, request);
-        self.header.cold.http.requests = self.header.cold.http.requests.saturating_sub(1);
+        self.secrets().forget_carried(key.1, request);
+        *self.header.requests_mut() = self.header.cold.http.requests.saturating_sub(1);
         // An answer that has come is taken, or its request would be made again.
         self.needing_no_room().delete(&REQUESTS, &key);
     }
@@ -113,11 +115,11 @@ impl Edit<'_> {
         self.remove_request(key, Some(&pending.request));
         let error =
             Box::new(EventError::new(EventErrorCode::Undeliverable, "an operator cancelled the request"));
-        self.conclude_retry(key.1, &pending, Err(error.clone()))?;
+        self.failures().conclude_retry(key.1, &pending, Err(error.clone()))?;
         if let Some(reply_to) = pending.request.reply_to.clone()
             && !self.is_orphan(key, &pending)?
         {
-            self.accept_reply(pending.hops, pending.cause, pending.program, reply_to, &Err(error))?;
+            self.inbox().accept_reply(pending.hops, pending.cause, pending.program, reply_to, &Err(error))?;
         }
         Ok(self.next_seq())
     }
@@ -164,7 +166,7 @@ impl Edit<'_> {
             (due.cursor, due.next_in) = (key, Some(PUT_OFF_BY.min(due.next_in.unwrap_or(Millis::MAX))));
         }
         let floor = first.iter().chain(known.first()).min();
-        self.header.cold.http.request_floor = floor.map_or(self.header.cold.http.request_floor, |key| key.0);
+        *self.header.request_floor_mut() = floor.map_or(self.header.cold.http.request_floor, |key| key.0);
         for (key, url) in found {
             // Whatever is wrong with one is dealt with when it is started.
             due.requests.push((key, url.and_then(|url| self.host_of(&url)).unwrap_or_default()));
@@ -196,7 +198,7 @@ impl Edit<'_> {
             let pending = match self.stored.get(&REQUESTS, &key) {
                 Err(Problem::Malformed(kind)) => {
                     self.remove_request(key, None);
-                    self.report_loss(kind).map(|()| None)?
+                    self.outcomes().report_loss(kind).map(|()| None)?
                 }
                 row => row?,
             };
@@ -210,7 +212,9 @@ impl Edit<'_> {
             if pending.request.reply_to.is_some() {
                 // Otherwise it would be sent again and again, for an answer that is refused.
                 self.check_events_can_be_timed()?;
-                if !self.has_room_for(Growth::Arrival)? || self.answer_must_wait(&pending.program)? {
+                if !self.quota().has_room_for(Growth::Arrival)?
+                    || self.quota().answer_must_wait(&pending.program)?
+                {
                     self.put_off(key, pending);
                     continue;
                 }
@@ -276,7 +280,8 @@ impl Edit<'_> {
                 self.sign(name, &id, request)?.into_iter().map(|(name, it)| (name.into(), Secret(it))),
             );
         }
-        let (secrets, has_reply) = (self.record_carried(key.1, secrets)?, request.reply_to.is_some());
+        let (secrets, has_reply) =
+            (self.secrets().record_carried(key.1, secrets)?, request.reply_to.is_some());
         let ticket = HttpTicket { space: self.space().clone(), host, key, has_reply, secrets };
         let (method, body) = (request.method.clone(), request.body.clone());
         Ok(Ok(HttpJob { ticket, method, url, headers, body, timeout: request.timeout, is_granted }))
@@ -295,7 +300,7 @@ impl Edit<'_> {
         let PendingRequest { program, request, .. } = pending;
         if self.is_orphan(key, pending)? {
             let message = format!("the program {program:?} was removed, and its rights with it");
-            return Ok(if request.is_confined || self.was_removed_confined(program)? {
+            return Ok(if request.is_confined || self.programs().was_removed_confined(program)? {
                 Err(EventError::new(EventErrorCode::Forbidden, message))
             } else {
                 Ok(false)
@@ -345,7 +350,8 @@ impl Edit<'_> {
                 format!("no attempt succeeded within an hour: {cause}"),
             );
         }
-        self.dozing_request = (may_wake && pending.wait > SHORT_BACKOFF).then_some((due, key.1));
+        *self.gathered.dozing_request_mut() =
+            (may_wake && pending.wait > SHORT_BACKOFF).then_some((due, key.1));
         pending.tries += 1;
         self.delete(&REQUESTS, &key);
         self.schedule_request((due, key.1), &pending);
@@ -400,9 +406,9 @@ impl Edit<'_> {
         let (reply_to, program, hops, cause) =
             (pending.request.reply_to.clone(), pending.program.clone(), pending.hops, pending.cause.clone());
         self.remove_request(key, Some(&pending.request));
-        self.list_failed_request(key.1, pending, error.clone());
+        self.failures().list_failed_request(key.1, pending, error.clone());
         let Some(reply_to) = reply_to else { return Ok(()) };
-        self.accept_reply(hops, cause, program, reply_to, &Err(Box::new(error)))
+        self.inbox().accept_reply(hops, cause, program, reply_to, &Err(Box::new(error)))
     }
 }
 

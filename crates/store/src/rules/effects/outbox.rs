@@ -8,6 +8,7 @@ use tidewell_model::{Cause, Name, ShortCause};
 
 use crate::format::rows::{OUTBOX, OUTBOX_ENDS, OUTBOX_FLOORS, OutboxEnds};
 use crate::format::{Reader, Span, encoded_size, name_in};
+use crate::part;
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
@@ -161,7 +162,15 @@ impl<'a> Reader<'a> {
     }
 }
 
-impl Edit<'_> {
+impl<P> Edit<'_, P> {
+    /// Those for a new target. They pass the numbers of a lost shard, whose tenants' replies may still come.
+    pub(in crate::rules) fn first_outbox_ends(&self) -> OutboxEnds {
+        let number = self.setting.era.first_tenant();
+        OutboxEnds { last: RowPlace { number, ..RowPlace::default() }, disowned: number }
+    }
+}
+
+impl Edit<'_, part::Outbox> {
     /// Adds a row and returns its place. If the target's numbering is lost, it lists a failure instead.
     pub(in crate::rules) fn send(
         &mut self,
@@ -175,20 +184,22 @@ impl Edit<'_> {
         }
         let parcel = self.dated(target, parcel, self.setting.now.latest() + self.setting.now.set_back);
         let cause = ShortCause::new(cause, Some((self.space(), self.setting.leadership)));
-        if !self.outgoing.contains_key(target) {
+        if !self.gathered.outgoing.contains_key(target) {
             let ends = match self.outbox_ends(target) {
-                Err(Problem::Malformed(kind)) => return self.report_loss(kind).map(|()| None),
+                Err(Problem::Malformed(kind)) => return self.outcomes().report_loss(kind).map(|()| None),
                 ends => ends?.unwrap_or(self.first_outbox_ends()),
             };
             if self.header.cold.life.inquired.is_none() {
-                self.header.cold.life.inquired = Some(self.setting.era);
+                *self.header.inquired_mut() = Some(self.setting.era);
             }
-            self.outgoing.insert(target.clone(), Outgoing { ends, rows: Vec::new() });
+            self.gathered.outgoing_mut().insert(target.clone(), Outgoing { ends, rows: Vec::new() });
         }
-        let Outgoing { ends, rows } = self.outgoing.get_mut(target).expect("it was just added");
+        *self.gathered.outgoing_bytes_mut() += encoded_size(&(&parcel, &cause));
+        let Outgoing { ends, rows } =
+            self.gathered.outgoing_mut().get_mut(target).expect("it was just added");
         let previous = ends.last.leadership;
         ends.last = RowPlace { number: ends.last.number + 1, leadership: self.setting.leadership };
-        self.outgoing_bytes += encoded_size(&(&parcel, &cause));
+
         let place = ends.last;
         let asker = parcel.letter().filter(|(_, it)| it.reply_to.is_some()).map(|(sender, _)| sender.clone());
         // A retry is answered under its first place.
@@ -197,30 +208,30 @@ impl Edit<'_> {
             _ => place,
         };
         rows.push(OutboxRow { place, previous, hops, parcel, cause });
-        asker.iter().try_for_each(|asker| self.note_question(asker, target, asked_at.number))?;
+        asker.iter().try_for_each(|asker| self.programs().note_question(asker, target, asked_at.number))?;
         Ok(Some(place))
     }
 
     /// `None` if nothing has ever been sent there.
     pub(super) fn last_row_for(&mut self, target: &Name) -> Result<Option<u64>> {
-        let unwritten = self.outgoing.get(target).map(|it| it.ends);
+        let unwritten = self.gathered.outgoing.get(target).map(|it| it.ends);
         Ok(unwritten.or(absent_if_malformed(self.outbox_ends(target))?).map(|ends| ends.last.number))
     }
 
     /// Has the deletion wait for those that this edit has added.
     pub(super) fn disown_rows_for(&mut self, target: &Name) {
-        if let Some(Outgoing { ends, .. }) = self.outgoing.get_mut(target) {
+        if let Some(Outgoing { ends, .. }) = self.gathered.outgoing_mut().get_mut(target) {
             ends.disowned = ends.last.number;
         }
     }
 
     /// Writes the rows that `send` has collected.
     pub(in crate::rules) fn flush_outbox(&mut self) -> Result<()> {
-        if !self.outgoing.is_empty() && !self.has_raised_seq() {
+        if !self.gathered.outgoing.is_empty() && !self.has_raised_seq() {
             self.next_seq();
         }
         // A row that is taken at once may add others, such as its bounce.
-        while let Some((target, Outgoing { ends, mut rows })) = self.outgoing.pop_first() {
+        while let Some((target, Outgoing { ends, mut rows })) = self.gathered.outgoing_mut().pop_first() {
             self.set_outbox_ends(&target, ends);
             if target == *self.space() {
                 self.take_own_rows(&mut rows)?;
@@ -228,20 +239,21 @@ impl Edit<'_> {
             for row in &rows {
                 self.insert(&OUTBOX, &(target.clone(), row.place.number), row);
             }
-            self.header.outbox_rows += rows.len() as u64;
-            self.sent.extend((!rows.is_empty()).then_some((target, rows)));
+            *self.header.outbox_rows_mut() += rows.len() as u64;
+            self.gathered.sent_mut().extend((!rows.is_empty()).then_some((target, rows)));
         }
-        self.outgoing_bytes = 0;
+        *self.gathered.outgoing_bytes_mut() = 0;
         Ok(())
     }
 
     pub fn trim(&mut self, trims: impl IntoIterator<Item = Trim>) {
         for (target, numbers) in trims {
-            self.header.outbox_rows = self.header.outbox_rows.saturating_sub(numbers.end - numbers.start);
+            *self.header.outbox_rows_mut() =
+                self.header.outbox_rows.saturating_sub(numbers.end - numbers.start);
             numbers.for_each(|number| self.delete(&OUTBOX, &(target.clone(), number)));
         }
         // Asks for a count, since there may be room now.
-        _ = self.is_full();
+        _ = self.quota().is_full();
     }
 
     /// Deletes the rows that `mark` shows to have arrived. None is left up to the number `above`.
@@ -257,7 +269,7 @@ impl Edit<'_> {
         {
             let evidence =
                 format!("{target:?} has taken effect number {} from it, which it never sent", head.number);
-            self.notice_rollback(0, evidence);
+            self.life().notice_rollback(0, evidence);
         }
         for &place in mark.places().iter().filter(|place| !place.is_filler()) {
             if self.holds(target, (first, last), place, is_damaged)? {
@@ -294,18 +306,12 @@ impl Edit<'_> {
         Ok(place.leadership == last.leadership || row()?.is_none_or(|row| row.place == place))
     }
 
-    /// Those for a new target. They pass the numbers of a lost shard, whose tenants' replies may still come.
-    pub(in crate::rules) fn first_outbox_ends(&self) -> OutboxEnds {
-        let number = self.setting.era.first_tenant();
-        OutboxEnds { last: RowPlace { number, ..RowPlace::default() }, disowned: number }
-    }
-
     pub(in crate::rules) fn outbox_ends(&mut self, target: &Name) -> Result<Option<OutboxEnds>> {
-        self.row_of_partner(&OUTBOX_ENDS, |cache| &mut cache.outbox_ends, target)
+        self.row_of_partner(&OUTBOX_ENDS, |cache| cache.outbox_ends_mut(), target)
     }
 
     pub(in crate::rules) fn set_outbox_ends(&mut self, target: &Name, ends: OutboxEnds) {
         self.put(&OUTBOX_ENDS, target, &ends);
-        self.cache.outbox_ends.set(target, ends);
+        self.cache.outbox_ends_mut().set(target, ends);
     }
 }

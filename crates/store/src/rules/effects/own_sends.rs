@@ -5,6 +5,7 @@
 use tidewell_model::outbox::OutboxRow;
 use tidewell_model::{Millis, mark};
 
+use crate::part;
 use crate::problem::{Result, absent_if_malformed};
 use crate::rules::Edit;
 
@@ -27,20 +28,22 @@ impl OwnSends {
     }
 }
 
-impl Edit<'_> {
+impl Edit<'_, part::Outbox> {
     /// Takes the first of these new rows, as far as it may, and leaves the others.
     pub(super) fn take_own_rows(&mut self, rows: &mut Vec<OutboxRow>) -> Result<()> {
         let (space, after) = (self.space(), rows[0].follows());
         // Whatever could refuse the delivery must not refuse its sender.
-        if self.own_sends == 0
+        if self.setting.may_have_own_rows && self.before.outbox_rows > 0
             || self.check_events_can_be_timed().is_err()
             || self.header.is_off_limits()
-            || absent_if_malformed(self.mark_of(space).map(|mark| Some(mark.head())))? != Some(after)
+            || absent_if_malformed(self.inbox().mark_of(space).map(|mark| Some(mark.head())))? != Some(after)
         {
             return Ok(());
         }
-        let allowed = self.cache.own_sends.spend(rows.len(), self.own_sends, self.setting.now.mono);
-        let taken = self.deliver(space, after, rows[..allowed].to_vec())?.head().number - after.number;
+        let allowed =
+            self.cache.own_sends_mut().spend(rows.len(), self.setting.own_sends, self.setting.now.mono);
+        let taken =
+            self.inbox().deliver(space, after, rows[..allowed].to_vec())?.head().number - after.number;
         if taken > 0 {
             mark!("a send joins its own space's queue at once");
         }

@@ -13,11 +13,12 @@ use super::secrets::has_secret;
 use crate::format::rows::{PendingRequest, REQUESTS, RequestKey};
 use crate::http::is_worth_repeating;
 use crate::http_answer::Shown;
+use crate::part;
 use crate::problem::Result;
 use crate::rules::Edit;
 use crate::{HttpAnswer, HttpBody, HttpResult};
 
-impl Edit<'_> {
+impl Edit<'_, part::Requests> {
     /// Records how an attempt ended, unless another's end has been recorded first. False if the request is still due, as it was.
     pub fn finish_request(&mut self, HttpAnswer { ticket, result, shown }: HttpAnswer) -> Result<bool> {
         let (key, is_sent) = (ticket.key, result != HttpResult::Unsent);
@@ -83,7 +84,7 @@ impl Edit<'_> {
             }
             (false, _) if (200..300).contains(&status) => {
                 self.remove_request(key, Some(&pending.request));
-                self.conclude_retry(key.1, &pending, Ok(Json::of(&())))
+                self.failures().conclude_retry(key.1, &pending, Ok(Json::of(&())))
             }
             // The record of what it carried before has ended with its first failure.
             (false, _) if withheld || pending.attempt > 1 && has_secret(&pending.request) => {
@@ -110,9 +111,11 @@ impl Edit<'_> {
         if self.is_orphan(key, pending)? {
             let message =
                 format!("the program {:?} was removed before its request was answered", pending.program);
-            return self.fail_unqueued(event, EventError::new(EventErrorCode::Undeliverable, message));
+            return self
+                .outcomes()
+                .fail_unqueued(event, EventError::new(EventErrorCode::Undeliverable, message));
         }
-        self.accept(event)
+        self.queue().accept(event)
     }
 }
 

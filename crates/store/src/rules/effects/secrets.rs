@@ -12,6 +12,7 @@ use tidewell_model::{ErrorCode, Name, Seq, limits};
 use crate::format::rows::{CARRIED, FINGERPRINT_KEYS, SECRETS, StoredSecret};
 use crate::format::{Family, Row, Secrets, Span, decode};
 use crate::keyring::KeyId;
+use crate::part;
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 
@@ -30,31 +31,7 @@ pub(super) fn has_secret(request: &HttpRequest) -> bool {
     request.carried_secrets().next().is_some()
 }
 
-impl Edit<'_> {
-    pub fn set_secret(&mut self, name: &Name, value: Option<&Secret>) -> Result<Seq> {
-        match value {
-            Some(Secret(text)) if text.len() > limits::SECRET_BYTES => {
-                let message = format!("a secret has at most {} bytes", limits::SECRET_BYTES);
-                return Err(Problem::refused(ErrorCode::LimitExceeded, message));
-            }
-            Some(value) => {
-                self.check_room()?;
-                let stored = self.encrypt(value);
-                self.put(&SECRETS, name, &stored);
-            }
-            None => self.delete(&SECRETS, name),
-        }
-        Ok(self.next_seq())
-    }
-
-    /// For a row that is about to be written.
-    pub(in crate::rules) fn encrypt(&mut self, secret: &Secret) -> StoredSecret {
-        let current = self.setting.keyring.current();
-        let is_mixed = self.header.cold.setup.secrets.need_reencryption(current);
-        self.header.cold.setup.secrets = if is_mixed { Secrets::Unknown } else { Secrets::AllUnder(current) };
-        self.setting.keyring.encrypt(self.space(), secret)
-    }
-
+impl<P> Edit<'_, P> {
     pub(in crate::rules) fn decrypt(&self, stored: &StoredSecret) -> Result<Secret> {
         self.setting.keyring.decrypt(self.space(), stored)
     }
@@ -72,6 +49,40 @@ impl Edit<'_> {
         };
         let stored = self.stored.get(&CARRIED, &seq)?;
         stored.as_ref().map(|all| all.iter().map(decrypt).collect()).transpose()
+    }
+
+    /// Fails if the record is lost, since no answer can then be shown.
+    pub(super) fn has_carried_only(&self, seq: Seq, request: &HttpRequest, these: &[Secret]) -> Result<bool> {
+        if !has_secret(request) {
+            return Ok(true);
+        }
+        Ok(self.carried(seq)?.ok_or_else(|| CARRIED.malformed())?.iter().all(|it| these.contains(it)))
+    }
+}
+
+impl Edit<'_, part::Secrets> {
+    pub fn set_secret(&mut self, name: &Name, value: Option<&Secret>) -> Result<Seq> {
+        match value {
+            Some(Secret(text)) if text.len() > limits::SECRET_BYTES => {
+                let message = format!("a secret has at most {} bytes", limits::SECRET_BYTES);
+                return Err(Problem::refused(ErrorCode::LimitExceeded, message));
+            }
+            Some(value) => {
+                self.quota().check_room()?;
+                let stored = self.encrypt(value);
+                self.put(&SECRETS, name, &stored);
+            }
+            None => self.delete(&SECRETS, name),
+        }
+        Ok(self.next_seq())
+    }
+
+    /// For a row that is about to be written.
+    pub(in crate::rules) fn encrypt(&mut self, secret: &Secret) -> StoredSecret {
+        let current = self.setting.keyring.current();
+        let is_mixed = self.header.cold.setup.secrets.need_reencryption(current);
+        *self.header.secrets_mut() = if is_mixed { Secrets::Unknown } else { Secrets::AllUnder(current) };
+        self.setting.keyring.encrypt(self.space(), secret)
     }
 
     /// Returns the whole record.
@@ -101,14 +112,6 @@ impl Edit<'_> {
         Ok(carried)
     }
 
-    /// Fails if the record is lost, since no answer can then be shown.
-    pub(super) fn has_carried_only(&self, seq: Seq, request: &HttpRequest, these: &[Secret]) -> Result<bool> {
-        if !has_secret(request) {
-            return Ok(true);
-        }
-        Ok(self.carried(seq)?.ok_or_else(|| CARRIED.malformed())?.iter().all(|it| these.contains(it)))
-    }
-
     /// `request` is `None` if it cannot be read.
     pub(super) fn forget_carried(&mut self, seq: Seq, request: Option<&HttpRequest>) {
         if request.is_none_or(has_secret) {
@@ -125,7 +128,7 @@ impl Edit<'_> {
         let mut keys = self.reencrypt(&FINGERPRINT_KEYS, |row| row, &mut budget, &mut None)?;
         // Format 2 stored keyed hashes without their key.
         if keys == 0 && self.header.may_have_fingerprints() {
-            self.keep_fingerprint_keys()?;
+            self.keys().keep_fingerprint_keys()?;
             keys = 1;
         }
         let (secrets, progress) = match lacking {
@@ -134,14 +137,14 @@ impl Edit<'_> {
             None if secrets + records + keys == 0 => (Secrets::None, Reencryption::Done),
             None => (Secrets::AllUnder(self.setting.keyring.current()), Reencryption::Done),
         };
-        self.header.cold.setup.secrets = secrets;
+        *self.header.secrets_mut() = secrets;
         Ok(progress)
     }
 
     /// Returns how many rows it has seen. A malformed one is left as it is.
-    fn reencrypt<K, R: Row + Serialize>(
+    fn reencrypt<K, R: Row + Serialize, O>(
         &mut self,
-        family: &Family<K, R>,
+        family: &Family<K, R, O>,
         values_of: fn(&mut R) -> &mut [StoredSecret],
         budget: &mut usize,
         lacking: &mut Option<KeyId>,
@@ -162,7 +165,7 @@ impl Edit<'_> {
                 }
             }
             if has_changed {
-                self.put_scanned(family, key, &row);
+                self.put_foreign(family, key, &row);
                 *budget = budget.saturating_sub(key.len() + bytes.len());
             }
             Ok(*budget > 0)

@@ -10,7 +10,8 @@ use tidewell_model::event::{EventId, Failure};
 use tidewell_model::outbox::{Mark, OutboxRow, Parcel};
 use tidewell_model::{ErrorCode, Name, mark};
 
-use crate::format::rows::{IN_DOUBT, MARKS, OUTBOX, OUTBOX_ENDS, OUTBOX_FLOORS};
+use crate::format::rows::{IN_DOUBT, OUTBOX, OUTBOX_ENDS, OUTBOX_FLOORS};
+use crate::part;
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 use crate::rules::events::queue::is_for_a_row;
@@ -18,7 +19,7 @@ use crate::rules::events::set_aside::{dismissed_unread, read_for_dismissal};
 
 const ROWS_AT_ONCE: u64 = 1_024;
 
-impl Edit<'_> {
+impl Edit<'_, part::Outbox> {
     /// For the rows that cannot follow `mark`.
     pub fn fillers(&mut self, target: &Name, above: u64, mark: &Mark) -> Result<Vec<OutboxRow>> {
         let Some(first) = self.stored.first_outbox_row(target, above)? else {
@@ -51,9 +52,10 @@ impl Edit<'_> {
         }
         mark!("effects that their target has passed over are set aside");
         if self.header.cold.life.is_in_use {
-            self.header.outbox_rows = self.header.outbox_rows.saturating_sub(numbers.end - numbers.start);
+            *self.header.outbox_rows_mut() =
+                self.header.outbox_rows.saturating_sub(numbers.end - numbers.start);
             self.put(&OUTBOX_FLOORS, target, &(numbers.end - 1));
-            numbers.clone().for_each(|number| self.list_set_aside(target, number));
+            numbers.clone().for_each(|number| self.failures().list_set_aside(target, number));
             if mark.was_lost() {
                 numbers.clone().for_each(|number| self.put(&IN_DOUBT, &(target.clone(), number), &()));
             }
@@ -92,7 +94,7 @@ impl Edit<'_> {
         } else if let Some((sender, letter)) = parcel.letter().filter(|_| !is_deleted)
             && let Some(reply_to) = letter.reply_to.clone()
         {
-            self.reply_in_place_of(
+            self.inbox().reply_in_place_of(
                 (target, number),
                 (hops, cause),
                 sender.clone(),
@@ -101,15 +103,6 @@ impl Edit<'_> {
             )?;
         }
         Ok(())
-    }
-
-    /// Nothing else tells which of the source's rows have arrived, so it is to set all of them aside.
-    pub fn give_up_mark(&mut self, source: &Name) {
-        if self.mark_of(source).is_err_and(|it| it.is_damage()) {
-            let lost = Mark::lost(self.setting.leadership);
-            self.put(&MARKS, source, &lost);
-            self.cache.marks.set(source, lost);
-        }
     }
 
     /// Sends the effect that a failure stands for, if it was set aside. Fails while it cannot be read.
@@ -125,8 +118,10 @@ impl Edit<'_> {
         }
         let parcel = match row.parcel.letter() {
             Some((sender, letter)) => {
-                self.check_may_send_again(sender, Access::Send(target, letter))?;
-                if letter.reply_to.is_some() && self.is_for_predecessor(sender, target, place.number)? {
+                self.failures().check_may_send_again(sender, Access::Send(target, letter))?;
+                if letter.reply_to.is_some()
+                    && self.programs().is_for_predecessor(sender, target, place.number)?
+                {
                     return Err(refused("the program that awaited the reply was removed"));
                 }
                 Parcel::Retry { first: *place, sender: sender.clone(), attempt: 2, letter: letter.clone() }

@@ -5,6 +5,7 @@ use tidewell_model::event::Event;
 use tidewell_model::{Doubt, Millis, Now};
 
 use crate::format::rows::Stamp;
+use crate::part;
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 
@@ -18,7 +19,7 @@ impl Stamp {
     }
 }
 
-impl Edit<'_> {
+impl<P> Edit<'_, P> {
     pub(in crate::rules) fn check_time_is_known(&self) -> Result<()> {
         self.setting.now.stamp().map(drop).ok_or_else(Problem::time_in_doubt)
     }
@@ -29,11 +30,13 @@ impl Edit<'_> {
         }
         self.check_time_is_known()
     }
+}
 
+impl Edit<'_, part::Timers> {
     /// For an edit that stores a stamp. No later check could tell a next leader a missed suspend from an outage.
     pub(in crate::rules) fn witness_stamp(&mut self) -> Result<()> {
         self.check_events_can_be_timed()?;
-        self.needs_referees |=
+        *self.gathered.needs_referees_mut() |=
             self.setting.now.unchecked_from.is_some() && self.header.cold.schedule.refereed_from.is_some();
         Ok(())
     }
@@ -46,7 +49,7 @@ impl Edit<'_> {
     /// For a run that sets or cancels a timer with a key. All later events of its space get referees.
     pub(super) fn call_referees_for(&mut self, cause: &Event) -> Result<()> {
         if self.header.cold.schedule.refereed_from.is_none() {
-            self.header.cold.schedule.refereed_from = Some(self.header.seq);
+            *self.header.refereed_from_mut() = Some(self.header.seq);
         }
         if self.lacked_referees(cause) { self.witness_stamp() } else { Ok(()) }
     }

@@ -7,13 +7,14 @@ use tidewell_model::program::PREDECESSOR_LINGERS;
 use tidewell_model::{ErrorCode, Name, Seq};
 
 use crate::format::rows::{FIRST_QUESTIONS, REMOVED};
+use crate::part;
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
-impl Edit<'_> {
+impl Edit<'_, part::Programs> {
     fn was_removed(&mut self, program: &Name) -> Result<bool> {
         if self.cache.has_removed_programs.is_none() {
-            self.cache.has_removed_programs = Some(self.has_any(&REMOVED)?);
+            *self.cache.has_removed_programs_mut() = Some(self.has_any(&REMOVED)?);
         }
         Ok(self.cache.has_removed_programs == Some(true)
             && absent_if_malformed(self.get(&REMOVED, program))?.is_some())
@@ -22,7 +23,10 @@ impl Edit<'_> {
     /// A queued event goes to whichever program has the name at its turn, so the name stays vacant until then.
     /// A restore cannot wait for that, since its space runs nothing. It has failed them itself.
     pub(in crate::rules) fn check_nothing_is_inherited(&mut self, program: &Name) -> Result<()> {
-        if !self.header.is_off_limits() && self.was_removed(program)? && self.may_have_events_for(program) {
+        if !self.header.is_off_limits()
+            && self.was_removed(program)?
+            && self.queue().may_have_events_for(program)
+        {
             return Err(Problem::refused(ErrorCode::Unavailable, PREDECESSOR_LINGERS));
         }
         Ok(())

@@ -20,6 +20,7 @@ use crate::format::rows::{
     timer_name,
 };
 use crate::format::{Span, decode, name_in, number_in, pair_in};
+use crate::part;
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
@@ -33,14 +34,14 @@ const MARKER_STREAM: &str = "(timers)";
 type Taken = Vec<(TimerKey, Timer)>;
 type TakenName = ((Name, (u8, Text)), Option<Deadline>);
 
-impl Edit<'_> {
+impl Edit<'_, part::Timers> {
     /// It falls due once `delay` has surely passed since `cause` was accepted.
     pub(in crate::rules) fn set_timer(&mut self, cause: &Event, delay: Millis, timer: &Timer) -> Result<()> {
         if timer.key.is_some() {
             self.call_referees_for(cause)?;
         }
-        self.header.cold.schedule.last_timer += 1;
-        self.header.cold.schedule.timers += 1;
+        *self.header.last_timer_mut() += 1;
+        *self.header.timers_mut() += 1;
         let set_back = self.setting.now.set_back;
         let due = match self.latest_time_of(cause).filter(|_| set_back == 0) {
             Some(began) => self.date(began.saturating_add(delay)),
@@ -54,7 +55,7 @@ impl Edit<'_> {
         let named = NamedTimer { timer_key, deadline: is_needed.then_some(deadline) };
         self.put(&TIMERS, &timer_key, timer);
         self.put(&TIMER_KEYS, &(timer.sender.clone(), timer_name(timer.key.as_ref(), number)), &named);
-        self.make_known_to(&timer.target)
+        self.outbox().make_known_to(&timer.target)
     }
 
     /// Deletes the name that stands for this timer, and returns it with its deadline. `None` if none does, since it has
@@ -100,7 +101,7 @@ impl Edit<'_> {
         }
         if orphans.cursor.is_some() {
             self.put(&ORPHANS, program, &orphans);
-            self.cache.has_no_orphans = false;
+            *self.cache.has_no_orphans_mut() = false;
             self.look_at_timers_by(self.setting.now.floor());
         } else {
             self.delete(&ORPHANS, program);
@@ -115,7 +116,7 @@ impl Edit<'_> {
     }
 
     fn look_at_timers_by(&mut self, time: UnixMs) {
-        self.header.cold.schedule.next_timer =
+        *self.header.next_timer_mut() =
             Some(self.header.cold.schedule.next_timer.map_or(time, |next| next.min(time)));
     }
 
@@ -149,9 +150,9 @@ impl Edit<'_> {
     }
 
     pub(super) fn count_deleted_timer(&mut self) {
-        self.header.cold.schedule.timers = self.header.cold.schedule.timers.saturating_sub(1);
+        *self.header.timers_mut() = self.header.cold.schedule.timers.saturating_sub(1);
         if self.header.cold.schedule.timers == 0 {
-            (self.header.cold.schedule.next_timer, self.header.cold.schedule.stopwatch) = (None, None);
+            (*self.header.next_timer_mut(), *self.header.stopwatch_mut()) = (None, None);
         }
     }
 
@@ -159,7 +160,7 @@ impl Edit<'_> {
     pub fn fire_timers(&mut self, now: UnixMs, budget: &mut usize) -> Result<()> {
         if let Some(floor) = self.header.cold.schedule.next_timer {
             let (due, next) = self.take_timers(floor..=now, |_| true, budget)?;
-            self.header.cold.schedule.next_timer = next.filter(|&at| at < HELD);
+            *self.header.next_timer_mut() = next.filter(|&at| at < HELD);
             self.take_up(due, self.setting.now.wall)?;
         }
         if self.cache.has_no_orphans {
@@ -170,7 +171,7 @@ impl Edit<'_> {
             removed.extend(name_in(key).zip(decode(row)));
             Ok(true)
         })?;
-        self.cache.has_no_orphans = removed.is_empty();
+        *self.cache.has_no_orphans_mut() = removed.is_empty();
         removed.into_iter().try_for_each(|(program, orphans)| self.delete_orphans(&program, orphans, budget))
     }
 
@@ -197,7 +198,7 @@ impl Edit<'_> {
             self.delete_scanned(&TIMERS, &key);
             let Some(timer) = pair_in(&key).zip(timer.ok()) else {
                 self.count_deleted_timer();
-                self.report_loss(TIMERS.kind)?;
+                self.outcomes().report_loss(TIMERS.kind)?;
                 continue;
             };
             taken.push(timer);
@@ -217,7 +218,7 @@ impl Edit<'_> {
                 continue;
             }
             if !markers.contains_key(&timer.sender) {
-                let marker = match self.defer_marker(&timer.sender)? {
+                let marker = match self.triggers().defer_marker(&timer.sender)? {
                     Some(seq) => seq,
                     None => self.queue_marker(&timer.sender, None)?,
                 };
@@ -233,7 +234,7 @@ impl Edit<'_> {
         let marker = self.new_event(program.clone(), MARKER_STREAM.into(), Json::NULL, Source::Timers);
         let seq = given.unwrap_or(marker.seq);
         let id = EventId::Local { space: self.space().clone(), seq, leadership: self.setting.leadership };
-        self.accept(Event { id, ..marker }).map(|()| seq)
+        self.queue().accept(Event { id, ..marker }).map(|()| seq)
     }
 
     /// Fires the timers behind this marker whose keys still name them.
@@ -247,7 +248,7 @@ impl Edit<'_> {
             self.delete_scanned(&DUE_TIMERS, &key);
             let Ok(DueTimer { timer_key, timer }) = row else {
                 self.count_deleted_timer();
-                self.report_loss(DUE_TIMERS.kind)?;
+                self.outcomes().report_loss(DUE_TIMERS.kind)?;
                 continue;
             };
             match self.take_name(timer_key, &timer)? {
@@ -270,7 +271,7 @@ impl Edit<'_> {
     /// Tells its `replyTo` that it will not be sent.
     pub(in crate::rules) fn reply_for_timer(&mut self, timer: Timer, error: EventError) -> Result<()> {
         let Some(to) = timer.letter.reply_to else { return Ok(()) };
-        self.accept_reply(Hops::AFTER_A_DELAY, timer.cause, timer.sender, to, &Err(Box::new(error)))
+        self.inbox().accept_reply(Hops::AFTER_A_DELAY, timer.cause, timer.sender, to, &Err(Box::new(error)))
     }
 
     pub(super) fn fire_timer(&mut self, timer: Timer, deadline: Option<Deadline>) -> Result<()> {
@@ -281,7 +282,7 @@ impl Edit<'_> {
             match cancel.is_within(delay, start) {
                 Some(true) => return Ok(()),
                 Some(false) => {}
-                None => return self.list_undecided(timer),
+                None => return self.failures().list_undecided(timer),
             }
         }
         let row = absent_if_malformed(self.program(&timer.sender))?;
@@ -289,19 +290,19 @@ impl Edit<'_> {
             && let Err(lack) =
                 can.check(self.space(), &timer.sender, Access::Send(&timer.target, &timer.letter))
         {
-            return self.fail_timer(timer, lack.into());
+            return self.failures().fail_timer(timer, lack.into());
         }
         if timer.letter.tenant.is_none()
-            && let Some(error) = self.outlived(&timer.target, |it| timer.set_at <= it.seq)?
+            && let Some(error) = self.outbox().outlived(&timer.target, |it| timer.set_at <= it.seq)?
         {
-            return self.fail_timer(timer, error);
+            return self.failures().fail_timer(timer, error);
         }
         let Timer { sender, target, letter, cause, .. } = timer;
         mark!("a timer fires");
         // Without a deadline it is from before version 5, and so older than any deletion that has a date.
         let date = deadline.map_or(0, |it| it.start.doubt.latest(it.start.at));
         let parcel = self.dated(&target, Parcel::Letter { sender, attempt: 1, letter }, date);
-        self.send(&target, Hops::AFTER_A_DELAY, cause, parcel)?;
+        self.outbox().send(&target, Hops::AFTER_A_DELAY, cause, parcel)?;
         Ok(())
     }
 }

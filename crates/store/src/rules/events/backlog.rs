@@ -15,6 +15,7 @@ use super::senders::EffectTally;
 use crate::admission::Ticket;
 use crate::format::rows::EVENTS;
 use crate::format::{Span, number_in};
+use crate::part;
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 
@@ -87,26 +88,23 @@ impl Tallies {
         let lines = self.events.as_ref().map_or(0, |it| it.lines.len());
         (lines + self.effects.as_ref().map_or(0, |it| it.programs())) * size_of::<(Name, LineCount)>()
     }
-
-    pub fn on_effects(&mut self, sender: &Name, count: usize) {
-        if let Some(tally) = self.effects.as_mut().filter(|_| count > 0) {
-            tally.add(sender, count as u64);
-        }
-    }
 }
 
-impl Edit<'_> {
+impl Edit<'_, part::Queue> {
     /// For an event that is about to join `accepted`.
     pub(super) fn tally_accepted(&mut self, event: &Event) {
         if self.header.pending_events >= BATCH_ROWS {
             self.start_tally();
         }
-        self.cache.tallies.events.iter_mut().for_each(|tally| tally.add(event));
+        self.cache.tallies_mut().events.iter_mut().for_each(|tally| tally.add(event));
     }
 
     pub(super) fn tally_taken(&mut self, events: &[Event]) {
         let pending = self.header.pending_events;
-        self.cache.tallies.events.take_if(|tally| pending == 0 || !events.iter().all(|it| tally.remove(it)));
+        self.cache
+            .tallies_mut()
+            .events
+            .take_if(|tally| pending == 0 || !events.iter().all(|it| tally.remove(it)));
     }
 
     /// Also true until a backlog has been read.
@@ -121,14 +119,14 @@ impl Edit<'_> {
         if self.cache.tallies.events.is_none() {
             let unread = self.header.first_event..self.before.seq + 1;
             let mut tally = EventTally { lines: HashMap::default(), counted: 0, unread };
-            self.accepted.0.iter().for_each(|event| tally.add(event));
-            self.cache.tallies.events = Some(Box::new(tally));
+            self.gathered.accepted.0.iter().for_each(|event| tally.add(event));
+            self.cache.tallies_mut().events = Some(Box::new(tally));
         }
     }
 
     fn event_tally(&mut self) -> &EventTally {
         self.start_tally();
-        let tally = self.cache.tallies.events.as_mut().expect("it has been started");
+        let tally = self.cache.tallies_mut().events.as_mut().expect("it has been started");
         if !tally.unread.is_empty() {
             mark!("a backlog is read, to tell whose it is");
             let (mut rows, mut bytes, end) = (0, 0, tally.unread.end);
@@ -140,7 +138,7 @@ impl Edit<'_> {
                     tally.unread.start = seq;
                     return Ok(false);
                 }
-                if self.taken.binary_search(&seq).is_err() {
+                if self.gathered.taken.binary_search(&seq).is_err() {
                     tally.add(&decode_event(self.stored.space, seq, row));
                 }
                 (rows, bytes, next) = (rows + 1, bytes + row.len(), seq + 1);
@@ -165,7 +163,7 @@ impl Edit<'_> {
     }
 
     fn fills_outbox(&mut self, programs: &[Name]) -> bool {
-        let (now, tally) = (self.setting.now.mono, &mut self.cache.tallies.effects);
+        let (now, tally) = (self.setting.now.mono, &mut self.cache.tallies_mut().effects);
         if self.header.pending_effects() < limits::OUTBOX_ROWS_FOR_POSTS {
             tally.take_if(|tally| tally.is_old(now));
             return false;
@@ -182,7 +180,7 @@ impl Edit<'_> {
     ) -> Result<()> {
         let room = self.setting.room.map(|room| {
             let ticket = Ticket::new(self.space().space_hash(), user, key.map(|key| &**key));
-            self.applicant = Some(ticket);
+            *self.gathered.applicant_mut() = Some(ticket);
             (room * self.setting.seniority.advantage(ticket, self.setting.now.mono)).ceil() as u64
         });
         let (room, limit) = (room.unwrap_or(u64::MAX), self.setting.backlog_events);
@@ -211,5 +209,11 @@ impl Edit<'_> {
             return Ok(());
         };
         Err(Problem::refused(ErrorCode::Overloaded, message))
+    }
+
+    pub(super) fn tally_effects(&mut self, sender: &Name, count: usize) {
+        if let Some(tally) = self.cache.tallies_mut().effects.as_mut().filter(|_| count > 0) {
+            tally.add(sender, count as u64);
+        }
     }
 }

@@ -7,14 +7,16 @@ use tidewell_model::bounds::Access;
 use tidewell_model::event::{Event, EventId, EventStatus, Failure, Outcome, Source};
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{Letter, Parcel, RowPlace};
-use tidewell_model::{Cause, ErrorCode, EventError, EventErrorCode, Json, Millis, Name, Seq, Text};
+use tidewell_model::run::Seed;
+use tidewell_model::{Cause, ErrorCode, EventError, EventErrorCode, Json, Name, Seq, Text};
 
 use super::outcomes::is_foreign;
 use super::queue::{STAND_IN, is_for_a_row};
 use crate::format::rows::{
-    Again, FAILURE_NUMBERS, FAILURES, FailureRow, KeptSeed, OUTBOX_ENDS, PendingRequest, RECEIPTS, Receipt,
-    SEEDS, Timer,
+    Again, FAILURE_NUMBERS, FAILURES, FailureRow, KeptSeed, OUTBOX_ENDS, PendingRequest, RECEIPTS, SEEDS,
+    Timer,
 };
+use crate::part;
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
@@ -27,7 +29,7 @@ fn refuse_if(outlived: Option<EventError>) -> Result<()> {
     })
 }
 
-impl Edit<'_> {
+impl Edit<'_, part::Failures> {
     pub(super) fn list_failed_event(&mut self, event: &Event, error: &EventError) {
         let again = Again::Event { source: event.source.clone(), key: event.key.clone() };
         let again = if event.reply_to.is_some() { Again::Never } else { again };
@@ -68,7 +70,7 @@ impl Edit<'_> {
     /// Lists a delayed send that its program no longer has the right to make.
     pub(in crate::rules) fn fail_timer(&mut self, timer: Timer, error: EventError) -> Result<()> {
         self.list_timer(timer.clone(), error.clone(), timer.letter.reply_to.is_none())?;
-        self.reply_for_timer(timer, error)
+        self.timers().reply_for_timer(timer, error)
     }
 
     /// Leaves it to an operator whether a delayed send was cancelled. Its sender gets no reply before it is sent.
@@ -97,14 +99,14 @@ impl Edit<'_> {
 
     /// An effect is named by its first place in the outbox. For one that has had none, an empty row takes a place.
     fn effect_id(&mut self, target: &Name, first: Option<RowPlace>) -> Result<(EventId, RowPlace)> {
-        let place = match first {
-            Some(place) => place,
-            // Without its counter the outbox takes no retry either, so the id need only be unique.
-            None => self.send(target, Hops::NONE, Cause::NONE, Parcel::Inquiry)?.unwrap_or(RowPlace {
-                number: u64::MAX - self.header.seq,
-                leadership: self.setting.leadership,
-            }),
-        };
+        let place =
+            match first {
+                Some(place) => place,
+                // Without its counter the outbox takes no retry either, so the id need only be unique.
+                None => self.outbox().send(target, Hops::NONE, Cause::NONE, Parcel::Inquiry)?.unwrap_or(
+                    RowPlace { number: u64::MAX - self.header.seq, leadership: self.setting.leadership },
+                ),
+            };
         Ok((EventId::Effect { source: self.space().clone(), target: target.clone(), place }, place))
     }
 
@@ -157,7 +159,7 @@ impl Edit<'_> {
             listed.and_then(|(number, start)| Some((number, start, self.get(&FAILURES, &number).ok()??)));
         if let Some((number, start, row)) = &earlier {
             self.unlist_number(&row.failure.id, *number);
-            self.forget_outcome(&row.failure.id)?;
+            self.outcomes().forget_outcome(&row.failure.id)?;
             after = after.min(*start);
         }
         let message = format!(
@@ -217,7 +219,7 @@ impl Edit<'_> {
         let payload = Json::of(&Shown { method: &request.method, url: request.url.shown() });
         let id = EventId::Local { space: self.space().clone(), seq, leadership };
         if attempt > 1 {
-            self.delete(&RECEIPTS, &id);
+            self.outcomes().end_retry(&id);
         }
         let (stream, failed_at) = (Text::default(), self.setting.now.wall);
         let failure = Failure { id, target: None, program, stream, payload, attempt, failed_at, error };
@@ -230,7 +232,7 @@ impl Edit<'_> {
 
     fn list_effect(&mut self, failure: Failure, again: Again, cause: Cause) {
         let seq = self.next_seq();
-        self.write_receipt(
+        self.outcomes().write_receipt(
             failure.id.clone(),
             seq,
             None,
@@ -241,8 +243,8 @@ impl Edit<'_> {
     }
 
     fn list(&mut self, row: &FailureRow) {
-        self.header.cold.trouble.last_failure += 1;
-        self.header.cold.trouble.listed_failures += 1;
+        *self.header.last_failure_mut() += 1;
+        *self.header.listed_failures_mut() += 1;
         let number = self.header.cold.trouble.last_failure;
         self.put(&FAILURES, &number, row);
         self.put(&FAILURE_NUMBERS, &row.failure.id, &number);
@@ -261,12 +263,16 @@ impl Edit<'_> {
     fn unlist_number(&mut self, id: &EventId, number: u64) {
         self.delete(&FAILURE_NUMBERS, id);
         self.delete(&FAILURES, &number);
-        self.header.cold.trouble.listed_failures = self.header.cold.trouble.listed_failures.saturating_sub(1);
+        *self.header.listed_failures_mut() = self.header.cold.trouble.listed_failures.saturating_sub(1);
     }
 
     /// For an event whose first run will be a retry.
     pub(in crate::rules) fn give_seed(&mut self, id: &EventId) {
-        self.put(&SEEDS, id, &KeptSeed(self.setting.keyring.seed_for(id)));
+        self.keep_seed(id, self.setting.keyring.seed_for(id));
+    }
+
+    pub(super) fn keep_seed(&mut self, id: &EventId, seed: Seed) {
+        self.put(&SEEDS, id, &KeptSeed(seed));
     }
 
     pub(super) fn forget_seed(&mut self, id: &EventId) {
@@ -279,12 +285,12 @@ impl Edit<'_> {
         // One that cannot be read can still be dismissed.
         if let Ok(Some(FailureRow { failure, again, .. })) = self.stored.get(&FAILURES, &number) {
             match (id, is_for_a_row(&failure), again) {
-                (EventId::Local { seq, .. }, true, _) => self.give_up_event(*seq, is_forced)?,
+                (EventId::Local { seq, .. }, true, _) => self.queue().give_up_event(*seq, is_forced)?,
                 (EventId::Effect { target, place, .. }, true, _) => {
-                    self.give_up_effect(target, place.number, is_forced)?
+                    self.outbox().give_up_effect(target, place.number, is_forced)?
                 }
                 (_, _, Again::Event { source: Source::Gap(value), .. }) => {
-                    self.end_gap(&failure.program, &failure.stream, &value, id)?
+                    self.followed().end_gap(&failure.program, &failure.stream, &value, id)?
                 }
                 _ => {}
             }
@@ -296,15 +302,15 @@ impl Edit<'_> {
         let number = self.unlist(id)?;
         let FailureRow { failure, again, cause } =
             self.stored.get(&FAILURES, &number)?.ok_or_else(|| FAILURES.malformed())?;
-        if let Some(event) = self.take_back_event(&failure)? {
-            self.forget_outcome(id)?;
+        if let Some(event) = self.queue().take_back_event(&failure)? {
+            self.outcomes().forget_outcome(id)?;
             let (id, attempt) = (event.id, event.attempt.saturating_add(1));
             let Event { program, stream, payload, source, key, reply_to, cause, .. } = event;
             let new = self.new_event(program, stream, payload, source);
             let seq = self.requeue(Event { id: id.clone(), key, attempt, reply_to, cause, ..new })?;
             return Ok(EventStatus { id, seq, finished: None, cause: Cause::NONE });
-        } else if self.take_back_effect(&failure)? {
-            self.forget_outcome(id)?;
+        } else if self.outbox().take_back_effect(&failure)? {
+            self.outcomes().forget_outcome(id)?;
             return Ok(EventStatus {
                 id: failure.id,
                 seq: self.next_seq(),
@@ -346,7 +352,7 @@ impl Edit<'_> {
             }
             Again::Event { source, key } => {
                 if let Source::Gap(value) = &source {
-                    self.retry_gap(&program, &stream, value, &id)?;
+                    self.followed().retry_gap(&program, &stream, value, &id)?;
                 }
                 let event = self.new_event(program, stream, payload, source);
                 self.requeue(Event { id: id.clone(), key, attempt, cause, ..event })?
@@ -358,23 +364,27 @@ impl Edit<'_> {
                 let letter = Letter { tenant, program, stream: stream.clone(), payload, reply_to: None };
                 self.check_may_send_again(&sender, Access::Send(&target, &letter))?;
                 let EventId::Effect { place: first, .. } = id else { return Err(FAILURES.malformed()) };
-                refuse_if(self.outlived(&target, |it| first.number <= it.last_row)?)?;
-                let sent =
-                    self.send(&target, Hops::NONE, cause, Parcel::Retry { first, sender, attempt, letter })?;
+                refuse_if(self.outbox().outlived(&target, |it| first.number <= it.last_row)?)?;
+                let sent = self.outbox().send(
+                    &target,
+                    Hops::NONE,
+                    cause,
+                    Parcel::Retry { first, sender, attempt, letter },
+                )?;
                 sent.ok_or_else(|| OUTBOX_ENDS.malformed())?;
-                self.forget_outcome(&id)?;
+                self.outcomes().forget_outcome(&id)?;
                 self.next_seq()
             }
             Again::Timer(timer) => {
-                if self.is_orphaned(&timer)? {
+                if self.timers().is_orphaned(&timer)? {
                     let message = format!(
                         "the program that set \"{id}\" was removed, and its delayed sends with it: dismiss it"
                     );
                     return Err(Problem::refused(ErrorCode::Forbidden, message));
                 }
-                refuse_if(self.outlived(&timer.target, |it| timer.set_at <= it.seq)?)?;
+                refuse_if(self.outbox().outlived(&timer.target, |it| timer.set_at <= it.seq)?)?;
                 self.check_may_send_again(&timer.sender, Access::Send(&timer.target, &timer.letter))?;
-                self.forget_outcome(&id)?;
+                self.outcomes().forget_outcome(&id)?;
                 let Timer { sender, target, letter, .. } = *timer;
                 // One from before version 5 has a local id, which its target cannot give it. The answer names its new one.
                 let first;
@@ -383,19 +393,24 @@ impl Edit<'_> {
                     EventId::Local { .. } => self.effect_id(&target, None)?,
                 };
                 let retry = Parcel::Retry { first, sender, attempt, letter };
-                self.send(&target, Hops::NONE, cause, retry)?.ok_or_else(|| OUTBOX_ENDS.malformed())?;
+                self.outbox()
+                    .send(&target, Hops::NONE, cause, retry)?
+                    .ok_or_else(|| OUTBOX_ENDS.malformed())?;
                 self.next_seq()
             }
             Again::Request { seq, request } => {
-                self.forget_outcome(&id)?;
+                self.outcomes().forget_outcome(&id)?;
                 let EventId::Local { leadership, .. } = id else { return Err(FAILURES.malformed()) };
-                self.add_request((seq, leadership), program, *request, Hops::NONE, cause.clone(), attempt);
-                let seq = self.next_seq();
-                self.put(
-                    &RECEIPTS,
-                    &id,
-                    &Receipt { stamp: Millis::MAX, seq, user: None, finished: None, cause },
+                self.requests().add_request(
+                    (seq, leadership),
+                    program,
+                    *request,
+                    Hops::NONE,
+                    cause.clone(),
+                    attempt,
                 );
+                let seq = self.next_seq();
+                self.outcomes().begin_retry(&id, seq, None, cause);
                 seq
             }
         };
@@ -404,7 +419,7 @@ impl Edit<'_> {
 
     pub(in crate::rules) fn check_may_send_again(&mut self, sender: &Name, send: Access<'_>) -> Result<()> {
         let row = absent_if_malformed(self.program(sender))?;
-        if row.is_none() && self.was_removed_confined(sender)? {
+        if row.is_none() && self.programs().was_removed_confined(sender)? {
             let message = format!("the program {sender:?} was removed, and its rights with it");
             return Err(Problem::refused(ErrorCode::Forbidden, message));
         }
@@ -424,17 +439,16 @@ impl Edit<'_> {
             let id = EventId::Local { space: self.space().clone(), seq, leadership: request.leadership };
             let now = self.next_seq();
             let retried_at = self.stored.get(&RECEIPTS, &id)?.map_or(now, |receipt| receipt.seq);
-            self.delete(&RECEIPTS, &id);
-            self.write_receipt(id, retried_at, None, request.cause.clone(), (outcome, now));
+            self.outcomes().end_retry(&id);
+            self.outcomes().write_receipt(id, retried_at, None, request.cause.clone(), (outcome, now));
         }
         Ok(())
     }
 
-    /// Its id no longer tells where it is in the queue, so a receipt does until it has an outcome.
     fn requeue(&mut self, event: Event) -> Result<Seq> {
         let (seq, user, cause) = (event.seq, event.poster(), event.cause.clone());
-        self.forget_outcome(&event.id)?;
-        self.put(&RECEIPTS, &event.id, &Receipt { stamp: Millis::MAX, seq, user, finished: None, cause });
-        self.accept(event).map(|()| seq)
+        self.outcomes().forget_outcome(&event.id)?;
+        self.outcomes().begin_retry(&event.id, seq, user, cause);
+        self.queue().accept(event).map(|()| seq)
     }
 }

@@ -13,6 +13,7 @@ use crate::Keyring;
 use crate::format::rows::{FAILURE_NUMBERS, HOOK_KEY_AGES, HOOK_KEYS, HookKey, RECEIPTS, SECRETS};
 use crate::format::{Reader, Span, number_in};
 use crate::known_keys::Digest;
+use crate::part;
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
@@ -71,7 +72,7 @@ impl Reader<'_> {
     }
 }
 
-impl Edit<'_> {
+impl Edit<'_, part::Posts> {
     /// A repeat is answered as the first was.
     pub fn take_webhook(&mut self, delivery: &Delivery, Genuine { key, .. }: Genuine) -> Result<EventStatus> {
         let Delivery { program, stream, .. } = delivery;
@@ -82,14 +83,14 @@ impl Edit<'_> {
                 first
             }
             None => {
-                self.check_backlog(std::slice::from_ref(program), &hook, Some(&key))?;
-                self.check_room_for_event(program)?;
+                self.queue().check_backlog(std::slice::from_ref(program), &hook, Some(&key))?;
+                self.quota().check_room_for_event(program)?;
                 let mut event =
                     self.new_event(program.clone(), stream.as_str().into(), delivery.payload(), Source::Hook);
                 event.key = Some(key);
                 let first = HookKey(event.seq, self.setting.leadership);
                 self.keep_hook_key(digest, &first);
-                self.accept(event)?;
+                self.queue().accept(event)?;
                 self.counters.events_posted += 1;
                 first
             }
@@ -103,7 +104,7 @@ impl Edit<'_> {
         self.put(&HOOK_KEYS, &digest, first);
         self.put(&HOOK_KEY_AGES, &(age, digest), &());
         if self.header.cold.expiry.oldest_hook_key.is_none_or(|oldest| oldest > age) {
-            self.header.cold.expiry.oldest_hook_key = Some(age);
+            *self.header.oldest_hook_key_mut() = Some(age);
         }
     }
 
@@ -144,7 +145,7 @@ impl Edit<'_> {
             }
             Ok(budget > 0)
         })?;
-        self.header.cold.expiry.oldest_hook_key = oldest_left;
+        *self.header.oldest_hook_key_mut() = oldest_left;
         Ok(budget > 0)
     }
 
@@ -165,7 +166,7 @@ impl Edit<'_> {
             self.delete_scanned(&HOOK_KEY_AGES, key);
             Ok(true)
         })?;
-        self.header.cold.expiry.oldest_hook_key = oldest_left;
+        *self.header.oldest_hook_key_mut() = oldest_left;
         Ok(())
     }
 }

@@ -14,6 +14,7 @@ use super::refusals::kept_refusal;
 use crate::format::period_of_keys;
 use crate::format::rows::{FORMER_KEYS, FirstAnswer, KEYS, KeyUse, STAMPED_KEYS};
 use crate::known_keys::{Digest, KeyRow, KeyTime};
+use crate::part;
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 
@@ -89,7 +90,37 @@ fn uuid_v7_time(key: &str) -> Option<UnixMs> {
     (key.contains('-') && uuid.get_version_num() == 7).then(|| (uuid.as_u128() >> 80) as UnixMs)
 }
 
-impl Edit<'_> {
+impl<P> Edit<'_, P> {
+    fn most_ahead(&self) -> Millis {
+        self.setting.retention.max(MOST_AHEAD)
+    }
+
+    /// For a key that is not known.
+    pub(in crate::rules) fn check_is_young(&self, claim: &Claim) -> Result<()> {
+        let (Some(made_at), now) = (claim.made_at, self.setting.now) else { return Ok(()) };
+        // It would be forgotten while it still looks young.
+        let kept_from = made_at.saturating_sub(self.most_ahead());
+        if kept_from > now.doubt.ceiling(now.wall) {
+            let message = "this idempotency key is dated over a day ahead: set its maker's clock right";
+            return Err(Problem::refused(ErrorCode::KeyExpired, message));
+        } else if kept_from > now.latest() {
+            return Err(Problem::time_in_doubt());
+        }
+        let is_young_at = |time: UnixMs| made_at.saturating_add(self.reach_of_keys()) > time;
+        if is_young_at(now.latest()) {
+            return Ok(());
+        }
+        if is_young_at(now.floor()) {
+            // A key that was just made by the earlier time shows that the client's clock sides with that.
+            let is_fresh = made_at.abs_diff(now.earliest()) <= FRESH_FOR.min(self.reach_of_keys() / 10);
+            return if is_fresh { Ok(()) } else { Err(Problem::time_in_doubt()) };
+        }
+        let message = "this idempotency key is older than the retention, so it may have been used already";
+        Err(Problem::refused(ErrorCode::KeyExpired, message))
+    }
+}
+
+impl Edit<'_, part::Keys> {
     pub fn has_used_key_of(&mut self, write: &Request) -> Result<bool> {
         let (Request::Commit(Commit { user, key: Some(key), .. })
         | Request::Guarded(_, Guard { user, key: Some(key), .. })) = write
@@ -137,34 +168,6 @@ impl Edit<'_> {
         Ok(())
     }
 
-    fn most_ahead(&self) -> Millis {
-        self.setting.retention.max(MOST_AHEAD)
-    }
-
-    /// For a key that is not known.
-    pub(in crate::rules) fn check_is_young(&self, claim: &Claim) -> Result<()> {
-        let (Some(made_at), now) = (claim.made_at, self.setting.now) else { return Ok(()) };
-        // It would be forgotten while it still looks young.
-        let kept_from = made_at.saturating_sub(self.most_ahead());
-        if kept_from > now.doubt.ceiling(now.wall) {
-            let message = "this idempotency key is dated over a day ahead: set its maker's clock right";
-            return Err(Problem::refused(ErrorCode::KeyExpired, message));
-        } else if kept_from > now.latest() {
-            return Err(Problem::time_in_doubt());
-        }
-        let is_young_at = |time: UnixMs| made_at.saturating_add(self.reach_of_keys()) > time;
-        if is_young_at(now.latest()) {
-            return Ok(());
-        }
-        if is_young_at(now.floor()) {
-            // A key that was just made by the earlier time shows that the client's clock sides with that.
-            let is_fresh = made_at.abs_diff(now.earliest()) <= FRESH_FOR.min(self.reach_of_keys() / 10);
-            return if is_fresh { Ok(()) } else { Err(Problem::time_in_doubt()) };
-        }
-        let message = "this idempotency key is older than the retention, so it may have been used already";
-        Err(Problem::refused(ErrorCode::KeyExpired, message))
-    }
-
     pub(in crate::rules) fn earlier_use(
         &mut self,
         claim @ Claim { user, key, digest, .. }: &Claim,
@@ -181,8 +184,8 @@ impl Edit<'_> {
     }
 
     fn periods_to_read(&mut self, claim: &Claim) -> Result<Periods> {
-        let mut periods = self.periods()?;
-        self.known_keys.narrow(
+        let mut periods = self.expiry().periods()?;
+        self.gathered.known_keys_mut().narrow(
             (self.stored.space, self.before),
             (&claim.digest, claim.made_at),
             &mut periods,
@@ -206,9 +209,10 @@ impl Edit<'_> {
         let (ahead, age) = (ahead.min(self.most_ahead()), self.setting.age);
         // Each period has tables of its own, so far ones are few.
         let step = if ahead > self.setting.retention { MOST_AHEAD / 4 } else { 1 };
-        let period = self.enter_period((age + super::periods::surely(ahead)).next_multiple_of(step) - age);
+        let period =
+            self.expiry().enter_period((age + super::periods::surely(ahead)).next_multiple_of(step) - age);
         self.put(&KEYS.of(period), &digest, &KeyUse { fingerprint, answer });
-        self.key_time = made_at.map_or(KeyTime::None, KeyTime::MadeAt);
+        *self.gathered.key_time_mut() = made_at.map_or(KeyTime::None, KeyTime::MadeAt);
     }
 
     /// Every edit ends with this, so no rule can put a key's row behind the back of a filter or of the header's mark.
@@ -216,11 +220,13 @@ impl Edit<'_> {
         let rows = self.writes.puts().filter_map(|(table, key)| Some((period_of_keys(table)?, key)));
         let time = match rows.clone().count() {
             0 => return,
-            1 => self.key_time,
+            1 => self.gathered.key_time,
             _ => KeyTime::Unknown,
         };
         for (period, key) in rows {
-            self.known_keys.add((self.stored.space, self.before), KeyRow { period, key, time });
+            self.gathered
+                .known_keys_mut()
+                .add((self.stored.space, self.before), KeyRow { period, key, time });
         }
         // A mark from the far future would be of no use for longer than its key is kept.
         let furthest = self.setting.now.wall.saturating_add(self.setting.retention);
@@ -229,10 +235,10 @@ impl Edit<'_> {
             KeyTime::MadeAt(made_at) if made_at <= furthest => Some(made_at),
             KeyTime::MadeAt(_) | KeyTime::Unknown => None,
         };
-        self.header.key_mark = self.before.key_mark.max(mark.unwrap_or(0));
+        *self.header.key_mark_mut() = self.before.key_mark.max(mark.unwrap_or(0));
         let marked_after = mark.map(|_| self.before.last_unmarked_period());
         if self.header.cold.expiry.marked_after != marked_after {
-            self.header.cold.expiry.marked_after = marked_after;
+            *self.header.marked_after_mut() = marked_after;
         }
     }
 }

@@ -6,16 +6,19 @@
 use tidewell_model::{Epoch, Seq, mark};
 
 use crate::executors::Lessee;
+use crate::part;
 use crate::problem::Result;
 use crate::rules::Edit;
 
-impl Edit<'_> {
+impl<P> Edit<'_, P> {
     /// Watchers keep a space warm, but do not bring one into being.
     pub(in crate::rules) fn needs_holder(&self) -> bool {
         self.header.has_work()
             || (self.setting.is_watched && self.header.seq > 0 && !self.header.is_off_limits())
     }
+}
 
+impl Edit<'_, part::Lease> {
     /// Grants the lease if nobody holds it and an executor can take it.
     pub fn ensure_holder(&mut self) {
         if self.header.lease.is_none()
@@ -42,7 +45,7 @@ impl Edit<'_> {
     /// never have committed. One that has work starts afresh.
     pub(in crate::rules) fn enter_leadership(&mut self) -> Result<()> {
         if self.header.seq > 0 {
-            self.enter_era();
+            self.life().enter_era();
         }
         match self.header.lease.filter(|_| self.header.epoch.leadership != self.setting.leadership) {
             Some(lessee) if self.header.is_busy() => {
@@ -59,7 +62,7 @@ impl Edit<'_> {
     /// Lets the holder go, unless there is work or a watcher, or something that it has not seen.
     pub fn release(&mut self, seen: Seq) -> Result<bool> {
         if self.needs_holder() || seen < self.header.seq {
-            self.repeat_feed = true;
+            *self.gathered.repeat_feed_mut() = true;
             return Ok(false);
         }
         self.end_lease("its holder gave it back")?;
@@ -68,28 +71,29 @@ impl Edit<'_> {
 
     /// Shows the holder the current seq, and asks it for a sign of life.
     pub fn nudge(&mut self) {
-        (self.repeat_feed, self.nudge) = (true, true);
+        (*self.gathered.repeat_feed_mut(), *self.gathered.nudge_mut()) = (true, true);
     }
 
     fn grant(&mut self, lessee: Lessee, reason: &str) {
         tracing::debug!(space = %self.space(), holder = ?lessee.node, reason, "granting a lease");
-        self.close_account();
-        self.header.epoch =
+        self.usage().close_account();
+        *self.header.epoch_mut() =
             Epoch { number: self.header.epoch.number + 1, leadership: self.setting.leadership };
-        self.header.lease = Some(lessee);
-        self.header.last_wave = None;
+        *self.header.lease_mut() = Some(lessee);
+        *self.header.last_wave_mut() = None;
         self.counters.leases_granted += 1;
     }
 
     pub(in crate::rules) fn end_lease(&mut self, reason: &str) -> Result<()> {
         tracing::debug!(space = %self.space(), reason, "ending a lease");
-        self.close_account();
-        self.header.lease = None;
-        self.header.last_wave = None;
+        self.usage().close_account();
+        *self.header.lease_mut() = None;
+        *self.header.last_wave_mut() = None;
         if self.header.derived_change > 0 {
             return Ok(());
         }
         // They were kept only to check this holder's waves.
-        self.consume_changes(self.header.seq)
+        let seen = self.header.seq;
+        self.changes().consume_changes(seen)
     }
 }

@@ -11,6 +11,7 @@ use tidewell_model::request::LogEntry;
 
 use crate::format::encoded_size;
 use crate::format::rows::{LOG_LINES, LOGS, SPARED_LOGS, SPARED_NUMBERS};
+use crate::part;
 use crate::problem::{Result, absent_if_malformed};
 use crate::rules::Edit;
 
@@ -18,7 +19,7 @@ const LINE_BYTES: usize = 8 << 10;
 /// For each program.
 const SPARED_LINES: usize = 100;
 
-impl Edit<'_> {
+impl Edit<'_, part::Logs> {
     pub(in crate::rules) fn log(
         &mut self,
         program: &Name,
@@ -28,9 +29,9 @@ impl Edit<'_> {
         let spares = !lines.is_empty() && self.is_confined(program)?;
         let overwritten = lines.len().saturating_sub(LOG_LINES as usize);
         let mut last_kept = self.header.last_log;
-        self.header.last_log += overwritten as u64;
+        *self.header.last_log_mut() += overwritten as u64;
         for LogLine { level, text } in &lines[overwritten..] {
-            self.header.last_log += 1;
+            *self.header.last_log_mut() += 1;
             let entry = LogEntry {
                 number: self.header.last_log,
                 at: self.setting.now.wall,
@@ -48,8 +49,8 @@ impl Edit<'_> {
                 && old.program != *program
             {
                 let bytes = encoded_size(&old) as u64;
-                if !self.fits_share(bytes)? || !self.may_risk(bytes)? {
-                    self.header.last_log = last_kept;
+                if !self.quota().fits_share(bytes)? || !self.quota().may_risk(bytes)? {
+                    *self.header.last_log_mut() = last_kept;
                     break;
                 }
                 self.spare(old)?;

@@ -11,6 +11,7 @@ use tidewell_model::event::{Event, EventId, Source};
 use super::queue::decode_event;
 use crate::format::rows::{DEFERRED_TURNS, DUE_TIMERS, DeferredTurn};
 use crate::format::{Span, pair_in};
+use crate::part;
 use crate::problem::Result;
 use crate::rules::Edit;
 
@@ -22,7 +23,7 @@ fn group_of(event: &Event) -> Option<Seq> {
     }
 }
 
-impl Edit<'_> {
+impl Edit<'_, part::Timers> {
     /// For a row that may have been a marker, at this seq or before.
     pub(in crate::rules) fn fire_timers_without_marker(&mut self, through: Seq) -> Result<()> {
         let mut firsts = Vec::new();
@@ -35,7 +36,7 @@ impl Edit<'_> {
         if firsts.is_empty() {
             return Ok(());
         }
-        let in_memory = self.unwritten.0.iter().chain(&self.accepted.0);
+        let in_memory = self.unwritten.0.iter().chain(&self.gathered.accepted.0);
         let mut marked = BTreeSet::from_iter(in_memory.filter_map(|event| group_of(event)));
         self.stored.walk_queue(self.before, 0, |seq, row| {
             marked.extend(row.and_then(|row| group_of(&decode_event(self.stored.space, seq, row))));

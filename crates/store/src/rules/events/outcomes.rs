@@ -2,13 +2,15 @@
 
 use tidewell_model::event::{Event, EventId, EventStatus, Outcome, Source};
 use tidewell_model::outbox::Parcel;
+
 use tidewell_model::storage::Period;
-use tidewell_model::{Cause, EventError, Name, Seq, Text};
+use tidewell_model::{Cause, EventError, Millis, Name, Seq, Text};
 
 use super::queue::{malformed_row_error, stand_in};
 use super::set_aside::unreadable_event_error;
 use crate::format::rows::{Conclusion, EVENTS, OLD_OUTCOMES, OUTCOMES, RECEIPTS, Receipt};
 use crate::format::{Header, Reader, ShortId};
+use crate::part;
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 
@@ -90,7 +92,7 @@ fn status_of(
     })
 }
 
-impl Edit<'_> {
+impl Edit<'_, part::Outcomes> {
     /// Like [`find_event`], but with no scan and mostly with no read, since every client of a backlog asks again and again.
     pub fn find_event(&mut self, id: &EventId, only_for: Option<&Text>) -> Result<Option<EventStatus>> {
         if let EventId::Local { seq, .. } = id
@@ -98,7 +100,7 @@ impl Edit<'_> {
         {
             return Ok(status_of(id, (event.seq, event.poster(), None, event.cause.clone()), only_for));
         }
-        let periods = self.periods()?;
+        let periods = self.expiry().periods()?;
         find_in(self.stored, self.before, &periods, id, only_for)
     }
 
@@ -107,7 +109,7 @@ impl Edit<'_> {
             let answers = if let EventId::Effect { place, .. } = &event.id { place.number } else { 0 };
             let reply =
                 Parcel::Reply { answers, program: program.clone(), reply_to, outcome: outcome.clone() };
-            self.send(space, event.hops.through_send(), event.as_cause(), reply)?;
+            self.outbox().send(space, event.hops.through_send(), event.as_cause(), reply)?;
         }
         Ok(())
     }
@@ -116,14 +118,14 @@ impl Edit<'_> {
     pub(super) fn conclude(&mut self, event: Event, outcome: Outcome, commit_seq: Seq) -> Result<()> {
         self.answer_sender(&event, &outcome)?;
         match &outcome {
-            Err(error) if event.is_failed_by(error) => self.list_failed_event(&event, error),
+            Err(error) if event.is_failed_by(error) => self.failures().list_failed_event(&event, error),
             _ => {
                 self.counters.events_done += 1;
                 if event.attempt > 1 {
-                    self.forget_seed(&event.id);
+                    self.failures().forget_seed(&event.id);
                 }
                 if let Source::Gap(value) = &event.source {
-                    self.end_gap(&event.program, &event.stream, value, &event.id)?;
+                    self.followed().end_gap(&event.program, &event.stream, value, &event.id)?;
                 }
             }
         }
@@ -143,7 +145,7 @@ impl Edit<'_> {
     pub(in crate::rules) fn fail_unqueued(&mut self, event: Event, error: EventError) -> Result<()> {
         let seq = event.seq;
         if event.attempt == 1 {
-            self.give_seed(&event.id);
+            self.failures().give_seed(&event.id);
         }
         self.conclude(event, Err(Box::new(error)), seq)
     }
@@ -163,19 +165,29 @@ impl Edit<'_> {
         finished: (Outcome, Seq),
     ) {
         let commit_seq = finished.1;
-        let (period, conclusion) = (self.enter_period(0), Conclusion::new(&id, seq, user, cause, finished));
+        let (period, conclusion) =
+            (self.expiry().enter_period(0), Conclusion::new(&id, seq, user, cause, finished));
         self.put(&OUTCOMES.of(period), &ShortId::new(&id, self.space()), &conclusion);
         let finished = Some((conclusion.into_outcome(), commit_seq));
-        self.finished.push(EventStatus { id, seq, finished, cause: Cause::NONE });
+        self.gathered.finished_mut().push(EventStatus { id, seq, finished, cause: Cause::NONE });
     }
 
     /// For a retry, so that no id has more than one outcome.
     pub(super) fn forget_outcome(&mut self, id: &EventId) -> Result<()> {
-        for period in self.periods()? {
+        for period in self.expiry().periods()? {
             self.delete(&OUTCOMES.of(period), &ShortId::new(id, self.space()));
             self.delete(&OLD_OUTCOMES.of(period), id);
         }
         self.delete(&RECEIPTS, id);
         Ok(())
+    }
+
+    /// Its id no longer tells where it is in the queue, so a receipt does until it has an outcome.
+    pub(super) fn begin_retry(&mut self, id: &EventId, seq: Seq, user: Option<Text>, cause: Cause) {
+        self.put(&RECEIPTS, id, &Receipt { stamp: Millis::MAX, seq, user, finished: None, cause });
+    }
+
+    pub(super) fn end_retry(&mut self, id: &EventId) {
+        self.delete(&RECEIPTS, id);
     }
 }

@@ -14,6 +14,7 @@ use tidewell_model::{Millis, mark};
 use super::sweep::Sweep;
 use crate::format::rows::PERIODS;
 use crate::format::{Aging, Header, KeyPart, Notes, Reader, Row, Span, period_around, tables_of};
+use crate::part;
 use crate::problem::Result;
 use crate::rules::{Edit, Setting};
 
@@ -79,9 +80,9 @@ impl Reader<'_> {
         Ok(Table::OF_SHARDS.into_iter().chain(of_periods).collect())
     }
 
-    pub(super) fn find<K: KeyPart, R: Row>(
+    pub(super) fn find<K: KeyPart, R: Row, O>(
         &self,
-        family: &Aging<K, R>,
+        family: &Aging<K, R, O>,
         periods: &[Period],
         key: &K,
     ) -> Result<Option<R>> {
@@ -89,9 +90,23 @@ impl Reader<'_> {
     }
 }
 
-impl Edit<'_> {
+impl<P> Edit<'_, P> {
+    /// How far back the space's keys reach. Just after the retention was raised, that is less.
+    pub(super) fn reach_of_keys(&self) -> Millis {
+        let Setting { age, retention, .. } = self.setting;
+        let reach = self
+            .header
+            .cold
+            .expiry
+            .keys_forgotten
+            .map(|(at, reach)| reach.saturating_add(age.saturating_sub(at)));
+        reach.map_or(retention, |reach| reach.min(retention))
+    }
+}
+
+impl Edit<'_, part::Expiry> {
     pub(in crate::rules) fn periods(&mut self) -> Result<Periods> {
-        let cached = &mut self.cache.periods;
+        let cached = self.cache.periods_mut();
         if !cached.is_whole {
             match self.header.cold.expiry.periods {
                 None => {}
@@ -112,13 +127,13 @@ impl Edit<'_> {
             && !self.cache.periods.known.contains(&period)
         {
             if self.header.cold.expiry.periods.is_none() {
-                self.header.cold.expiry.marked_after = Some(0.into());
+                *self.header.marked_after_mut() = Some(0.into());
             }
             // An expiry also takes rows from the snapshot of a backup under way, whose header must allow for that.
-            self.header.cold.expiry.keys_forgotten.get_or_insert((self.setting.age, self.setting.retention));
+            self.header.keys_forgotten_mut().get_or_insert((self.setting.age, self.setting.retention));
             let (oldest, newest) = self.header.cold.expiry.periods.unwrap_or((period, period));
-            self.header.cold.expiry.periods = Some((oldest.min(period), newest.max(period)));
-            self.cache.periods.add(period);
+            *self.header.periods_mut() = Some((oldest.min(period), newest.max(period)));
+            self.cache.periods_mut().add(period);
             self.put(&PERIODS, &period, &());
         }
         period
@@ -134,29 +149,17 @@ impl Edit<'_> {
             self.delete(&PERIODS, period);
             self.note_forgetting();
         }
-        self.header.cold.expiry.periods = kept.last().copied().zip(kept.first().copied());
-        self.cache.periods.known = kept;
+        *self.header.periods_mut() = kept.last().copied().zip(kept.first().copied());
+        self.cache.periods_mut().known = kept;
         Ok(over)
     }
 
-    /// How far back the space's keys reach. Just after the retention was raised, that is less.
-    pub(super) fn reach_of_keys(&self) -> Millis {
-        let Setting { age, retention, .. } = self.setting;
-        let reach = self
-            .header
-            .cold
-            .expiry
-            .keys_forgotten
-            .map(|(at, reach)| reach.saturating_add(age.saturating_sub(at)));
-        reach.map_or(retention, |reach| reach.min(retention))
-    }
-
     pub(super) fn note_forgetting(&mut self) {
-        self.header.cold.expiry.keys_forgotten = Some((self.setting.age, self.reach_of_keys()));
+        *self.header.keys_forgotten_mut() = Some((self.setting.age, self.reach_of_keys()));
     }
 
     /// Writes the age clock down, so that the next leader need not start from an old reading.
     pub fn record_age(&mut self) {
-        self.header.age = self.setting.age;
+        *self.header.age_mut() = self.setting.age;
     }
 }

@@ -6,6 +6,7 @@ use tidewell_model::{ApiError, Cause, ErrorCode, Json, Leadership, Name, Text, m
 
 use super::idempotency::Claim;
 use crate::format::rows::{FirstAnswer, STAMPED_KEYS};
+use crate::part;
 use crate::problem::{Problem, Result};
 use crate::rules::{Edit, Growth};
 
@@ -18,14 +19,14 @@ pub struct Post {
     pub cause: Cause,
 }
 
-impl Edit<'_> {
+impl Edit<'_, part::Posts> {
     /// The inner error is one that the key keeps, so that an earlier attempt cannot run after it.
     pub fn post(
         &mut self,
         Post { program, stream, payload, user, key, cause }: Post,
     ) -> Result<std::result::Result<EventStatus, ApiError>> {
         let claim = key.as_ref().map(|key| Claim::of_post(&user, key, &program, &stream, &payload));
-        if let Some(first) = self.first_answer(claim.as_ref())? {
+        if let Some(first) = self.keys().first_answer(claim.as_ref())? {
             mark!("a post is repeated under its key");
             let (seq, leadership) = match first {
                 FirstAnswer::Posted(seq, leadership) => (seq, leadership),
@@ -46,23 +47,24 @@ impl Edit<'_> {
                 let message = format!("this key's event \"{id}\" has finished, and its outcome has expired");
                 Problem::refused(ErrorCode::KeyExpired, message)
             };
-            return self.find_event(&id, None)?.map(Ok).ok_or_else(expired);
+            return self.outcomes().find_event(&id, None)?.map(Ok).ok_or_else(expired);
         }
         match self.check_stream(&program, &stream) {
             Err(Problem::Refused(error)) if error.code == ErrorCode::NotFound && claim.is_some() => {
-                self.check_room_for(Growth::New)?;
-                self.keep_first_answer(claim, FirstAnswer::NotFound);
+                self.quota().check_room_for(Growth::New)?;
+                self.keys().keep_first_answer(claim, FirstAnswer::NotFound);
                 return Ok(Err(error.kept()));
             }
             checked => checked?,
         }
-        self.check_backlog(std::slice::from_ref(&program), &user, key.as_ref())?;
-        self.check_room_for_event(&program)?;
+        self.queue().check_backlog(std::slice::from_ref(&program), &user, key.as_ref())?;
+        self.quota().check_room_for_event(&program)?;
         let mut event = self.new_event(program, stream.as_str().into(), payload, Source::User { user });
         (event.key, event.cause) = (key, cause);
         let status = EventStatus { id: event.id.clone(), seq: event.seq, finished: None, cause: Cause::NONE };
-        self.keep_first_answer(claim, FirstAnswer::Posted(event.seq, self.setting.leadership));
-        self.accept(event)?;
+        let answer = FirstAnswer::Posted(event.seq, self.setting.leadership);
+        self.keys().keep_first_answer(claim, answer);
+        self.queue().accept(event)?;
         self.counters.events_posted += 1;
         Ok(Ok(status))
     }

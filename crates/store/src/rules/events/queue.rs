@@ -10,6 +10,7 @@ use tidewell_model::{Cause, Doubt, EventError, EventErrorCode, Json, Leadership,
 
 use crate::format::rows::EVENTS;
 use crate::format::{decode, encoded_size};
+use crate::part;
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 
@@ -68,7 +69,7 @@ pub(super) fn malformed_row_error(kind: &'static str) -> Box<EventError> {
     Box::new(EventError::new(EventErrorCode::LoadFailed, Problem::Malformed(kind).into_error().message))
 }
 
-impl Edit<'_> {
+impl<P> Edit<'_, P> {
     /// A first attempt, at the next seq.
     pub(in crate::rules) fn new_event(
         &mut self,
@@ -96,27 +97,39 @@ impl Edit<'_> {
         }
     }
 
+    pub fn stored_event(&self, seq: Seq) -> Result<Option<Event>> {
+        if !self.before.may_be_queued(seq) {
+            return Ok(None);
+        }
+        match self.stored.get(&EVENTS, &seq) {
+            Err(Problem::Malformed(_)) => Ok(Some(stand_in(self.space(), seq))),
+            other => other,
+        }
+    }
+}
+
+impl Edit<'_, part::Queue> {
     /// Queues an event, or fails it if too many events have led to it.
     pub(in crate::rules) fn accept(&mut self, event: Event) -> Result<()> {
         if let Some(message) = event.hops.excess(event.source == Source::Reply) {
             let error = EventError::new(EventErrorCode::LimitExceeded, message);
-            return self.fail_unqueued(event, error);
+            return self.outcomes().fail_unqueued(event, error);
         }
         if event.source != Source::Timers {
-            self.witness_stamp()?;
+            self.timers().witness_stamp()?;
         }
         if self.header.pending_events == 0 {
-            self.header.first_event = event.seq;
+            *self.header.first_event_mut() = event.seq;
         }
-        self.header.pending_events += 1;
+        *self.header.pending_events_mut() += 1;
         self.runs.of_clients += i64::from(is_a_clients(&event));
         self.runs.consequences += u64::from(event.hops.changes > 0);
-        self.accepted_bytes +=
+        *self.gathered.accepted_bytes_mut() +=
             self.stored.prefix.bytes().len() + 1 + size_of::<Seq>() + 1 + encoded_size(&event);
         self.tally_accepted(&event);
         let event = Arc::new(event);
-        self.accepted.0.push(event.clone());
-        self.items.push(FeedItem::Event(event));
+        self.gathered.accepted_mut().0.push(event.clone());
+        self.gathered.items_mut().push(FeedItem::Event(event));
         Ok(())
     }
 
@@ -141,24 +154,14 @@ impl Edit<'_> {
         for seq in seqs.iter().filter(|&&seq| self.unwritten.get(seq).is_none()) {
             self.delete(&EVENTS, seq);
         }
-        self.header.pending_events = self.header.pending_events.saturating_sub(seqs.len() as u64);
+        *self.header.pending_events_mut() = self.header.pending_events.saturating_sub(seqs.len() as u64);
         if sorted.first() == Some(&self.header.first_event) {
-            self.header.first_event = self.first_event_without(&sorted)?;
+            *self.header.first_event_mut() = self.first_event_without(&sorted)?;
         }
-        self.taken = sorted;
+        *self.gathered.taken_mut() = sorted;
         self.tally_taken(&events);
         self.runs.of_clients -= events.iter().filter(|it| is_a_clients(it)).count() as i64;
         Ok(Some(events))
-    }
-
-    pub fn stored_event(&self, seq: Seq) -> Result<Option<Event>> {
-        if !self.before.may_be_queued(seq) {
-            return Ok(None);
-        }
-        match self.stored.get(&EVENTS, &seq) {
-            Err(Problem::Malformed(_)) => Ok(Some(stand_in(self.space(), seq))),
-            other => other,
-        }
     }
 
     fn first_event_without(&self, taken: &[Seq]) -> Result<Seq> {

@@ -6,6 +6,7 @@ use tidewell_model::{ApiError, ErrorCode};
 
 use super::idempotency::Claim;
 use crate::format::rows::FirstAnswer;
+use crate::part;
 use crate::rules::Edit;
 
 /// Each is stored as a mismatch with this label in front.
@@ -22,7 +23,7 @@ pub(in crate::rules) fn kept_refusal(text: &str) -> ApiError {
     ApiError::new(code, message).kept()
 }
 
-impl Edit<'_> {
+impl Edit<'_, part::Keys> {
     /// An edit of its own, since the one that was refused may have begun to write. Without room for it, it fails as
     /// any write to a full space does, which leaves the key open.
     pub fn keep_refusal(&mut self, claim: Claim, error: ApiError) -> ApiError {

@@ -9,6 +9,7 @@ use tidewell_model::{ErrorCode, EventError, EventErrorCode, Seq, mark};
 use super::queue::{is_for_a_row, stand_in};
 use crate::format::rows::EVENTS;
 use crate::format::{Header, Reader, Span, check_format, number_in};
+use crate::part;
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 use crate::rules::effects::outbox::MOST_UNREADABLE;
@@ -112,7 +113,7 @@ pub struct Survey {
     oldest: Option<Seq>,
 }
 
-impl Edit<'_> {
+impl Edit<'_, part::Queue> {
     /// Once they are the oldest. Readable events among them fail first, since the queue has one floor. True if any event has failed.
     pub fn set_unreadable_events_aside(&mut self) -> Result<bool> {
         let Survey { lost, readable, oldest } = self.stored.survey_queue(&self.header)?;
@@ -124,16 +125,17 @@ impl Edit<'_> {
             }
             _ => mark!("events that cannot be read are set aside"),
         }
-        (self.header.pending_events, self.header.first_event) = (readable, oldest.unwrap_or(0));
-        *self.cache = Default::default();
+        (*self.header.pending_events_mut(), *self.header.first_event_mut()) = (readable, oldest.unwrap_or(0));
+        self.cache.clear();
         let commit_seq = self.next_seq();
         if self.header.cold.schedule.timers > 0 {
-            self.fire_timers_without_marker(last)?;
+            self.timers().fire_timers_without_marker(last)?;
         }
         for seq in lost {
-            self.conclude(stand_in(self.space(), seq), Err(unreadable_event_error()), commit_seq)?;
+            let event = stand_in(self.space(), seq);
+            self.outcomes().conclude(event, Err(unreadable_event_error()), commit_seq)?;
         }
-        self.revoke().map(|()| true)
+        self.lease().revoke().map(|()| true)
     }
 
     /// The event that a failure stands for, if it was set aside. Fails while it cannot be read.
@@ -154,8 +156,8 @@ impl Edit<'_> {
         self.delete(&EVENTS, &seq);
         let Some(event) = event else { return Ok(()) };
         let (outcome, commit_seq) = (Err(Box::new(dismissed_unread())), self.next_seq());
-        self.answer_sender(&event, &outcome)?;
-        self.keep_outcome(event, outcome, commit_seq);
+        self.outcomes().answer_sender(&event, &outcome)?;
+        self.outcomes().keep_outcome(event, outcome, commit_seq);
         Ok(())
     }
 }

@@ -7,6 +7,7 @@ use tidewell_model::Millis;
 
 use crate::format::rows::{BIRTHS, JOINING, NOTED_DEPLOYS, NOTES, RECEIPTS, RETIRED_LISTS, STAMPED_KEYS};
 use crate::format::{Family, Notes, Span, decode_start};
+use crate::part;
 use crate::problem::Result;
 use crate::rules::Edit;
 
@@ -39,10 +40,10 @@ impl Sweep {
     }
 }
 
-impl Edit<'_> {
+impl Edit<'_, part::Expiry> {
     /// Visits up to `budget` rows, and takes them off it. Returns the sweep if it is not finished.
     pub fn sweep(&mut self, mut sweep: Sweep, budget: &mut usize) -> Result<Option<Sweep>> {
-        self.sweep_hook_keys(budget)?;
+        self.posts().sweep_hook_keys(budget)?;
         let last_note = sweep.last_note.take();
         if self.header.cold.expiry.notes == Notes::Spent {
             sweep.last_note = self.delete_some(&NOTES, last_note, budget)?;
@@ -54,9 +55,9 @@ impl Edit<'_> {
             self.delete_some(&BIRTHS, None, &mut { usize::MAX })?;
             self.delete_some(&RETIRED_LISTS, None, &mut { usize::MAX })?;
             if !self.header.barrier().side.is_joining() {
-                self.delete(&JOINING, &());
+                self.delete_foreign(&JOINING, &[]);
             }
-            self.header.cold.expiry.notes = Notes::None;
+            *self.header.notes_mut() = Notes::None;
         }
         let due = self.header.cold.expiry.oldest_stamp.map(|stamp| Sweep::due(stamp, self.setting.retention));
         if due.is_none_or(|due| due > self.setting.age) {
@@ -67,31 +68,31 @@ impl Edit<'_> {
             sweep.keys_done = self.sweep_family(&STAMPED_KEYS, &mut sweep, budget)?;
         }
         if sweep.keys_done && self.sweep_family(&RECEIPTS, &mut sweep, budget)? {
-            self.header.cold.expiry.oldest_stamp = sweep.oldest;
+            *self.header.oldest_stamp_mut() = sweep.oldest;
             return Ok(None);
         }
         Ok(Some(sweep))
     }
 
     /// Returns the last key that it deleted, unless it reached the family's end.
-    fn delete_some<K, R>(
+    fn delete_some<K, R, O>(
         &mut self,
-        family: &Family<K, R>,
+        family: &Family<K, R, O>,
         after: Option<Vec<u8>>,
         budget: &mut usize,
     ) -> Result<Option<Vec<u8>>> {
         let (stored, mut sweep) = (self.stored, Sweep::default());
         stored.scan(family, &Span::all().after(after.as_deref().as_ref()), |key, _| {
-            self.delete_scanned(family, key);
+            self.delete_foreign(family, key);
             Ok(sweep.goes_on_after(key, budget))
         })?;
         Ok(sweep.cursor)
     }
 
     /// Returns whether it reached the family's end.
-    fn sweep_family<K, R>(
+    fn sweep_family<K, R, O>(
         &mut self,
-        family: &Family<K, R>,
+        family: &Family<K, R, O>,
         sweep: &mut Sweep,
         budget: &mut usize,
     ) -> Result<bool> {
@@ -103,7 +104,7 @@ impl Edit<'_> {
                 Some((stamp, _)) if stamp.saturating_add(setting.retention) > setting.age => {
                     sweep.keep(stamp)
                 }
-                Some(_) => self.delete_scanned(family, key),
+                Some(_) => self.delete_foreign(family, key),
                 // Its age is unknown, and a repeat must go on failing rather than run again.
                 None => sweep.keep(Millis::MAX),
             }

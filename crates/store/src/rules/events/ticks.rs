@@ -10,6 +10,7 @@ use tidewell_model::{Doubt, ErrorCode, Json, Millis, Name, Seq, UnixMs, mark};
 
 use crate::format::rows::{TICK_KEYS, TICKS, Tick, TickKey};
 use crate::format::{Span, name_in, number_in, pair_in};
+use crate::part;
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::{Edit, Growth};
 
@@ -46,7 +47,7 @@ fn last_time_before(schedule: &Schedule, Range { start: mut last, end }: Range<U
     last
 }
 
-impl Edit<'_> {
+impl Edit<'_, part::Schedules> {
     /// Makes these the program's schedules. One that was running already keeps its next tick.
     pub(in crate::rules) fn arm(
         &mut self,
@@ -121,7 +122,7 @@ impl Edit<'_> {
         self.check_time_is_known()?;
         let due = overdue.map_or_else(|| schedule.next_after(now), Ok);
         let due = due.map_err(|why| Problem::refused(ErrorCode::BadRequest, why))?;
-        self.header.cold.schedule.last_schedule += 1;
+        *self.header.last_schedule_mut() += 1;
         let tick = Tick { program: program.clone(), schedule: schedule.clone(), due, last_event };
         self.put_tick(due, self.header.cold.schedule.last_schedule, &tick);
         Ok(())
@@ -144,7 +145,7 @@ impl Edit<'_> {
     }
 
     fn put_tick(&mut self, look_at: UnixMs, number: u64, tick: &Tick) {
-        let (key, next) = ((look_at, number), &mut self.header.cold.schedule.next_tick);
+        let (key, next) = ((look_at, number), self.header.next_tick_mut());
         *next = Some(next.map_or(look_at, |next| next.min(look_at)));
         self.put(&TICKS, &key, tick);
         self.put(&TICK_KEYS, &tick.name(), &TickKey(key));
@@ -153,7 +154,7 @@ impl Edit<'_> {
     /// Fires timers and ticks as far as `budget` goes. Whichever kind has waited longer goes first.
     pub fn fire_due(&mut self, now: UnixMs, budget: &mut usize) -> Result<()> {
         if self.header.cold.schedule.next_due() == self.header.cold.schedule.next_timer {
-            self.fire_timers(now, budget)?;
+            self.timers().fire_timers(now, budget)?;
             self.fire_ticks(now, budget)
         } else {
             self.fire_ticks(now, budget)
@@ -173,11 +174,11 @@ impl Edit<'_> {
             }
             Ok(next.is_none())
         })?;
-        self.header.cold.schedule.next_tick = next;
+        *self.header.next_tick_mut() = next;
         for (key, tick) in rows {
             self.delete_scanned(&TICKS, &key);
             let Some((key, tick)) = pair_in(&key).zip(tick.ok()) else {
-                self.report_loss(TICKS.kind)?;
+                self.outcomes().report_loss(TICKS.kind)?;
                 continue;
             };
             // A deploy that met a malformed key has left its row behind.
@@ -209,10 +210,12 @@ impl Edit<'_> {
             let stream = tick.schedule.stream.as_str().into();
             let event = self.new_event(tick.program.clone(), stream, payload, Source::Schedule);
             tick.last_event = Some(event.seq);
-            self.accept(event)?;
-            self.header.cold.schedule.ticked_at = now.max(self.last_tick());
+            self.queue().accept(event)?;
+            *self.header.ticked_at_mut() = now.max(self.last_tick());
             // Its deploy has found a tick, so only damage leaves it without one.
-            let Ok(due) = tick.schedule.next_after(now) else { return self.report_loss(TICKS.kind) };
+            let Ok(due) = tick.schedule.next_after(now) else {
+                return self.outcomes().report_loss(TICKS.kind);
+            };
             tick.due = due;
             due
         };
@@ -221,7 +224,7 @@ impl Edit<'_> {
     }
 
     fn tick_must_wait(&mut self, tick: &Tick) -> Result<bool> {
-        if !self.has_room_for(Growth::New)? || self.is_over_share(&tick.program)? {
+        if !self.quota().has_room_for(Growth::New)? || self.quota().is_over_share(&tick.program)? {
             return Ok(true);
         }
         let may_be_pending = |&seq: &u64| self.header.pending_events > 0 && seq >= self.header.first_event;

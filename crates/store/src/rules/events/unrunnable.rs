@@ -5,6 +5,7 @@ use tidewell_model::wave::Handled;
 use tidewell_model::{EventError, EventErrorCode, Seq, mark};
 
 use super::queue::{decode_event, is_stand_in};
+use crate::part;
 use crate::problem::Result;
 use crate::rules::Edit;
 
@@ -12,7 +13,7 @@ use crate::rules::Edit;
 const EVENTS_AT_ONCE: usize = 1024;
 const BYTES_AT_ONCE: usize = 2 << 20;
 
-impl Edit<'_> {
+impl Edit<'_, part::Queue> {
     /// Fails the oldest events as a document's load would, so they can be retried. True if there were any. The lease
     /// then ends, since its holder has them in its queue.
     pub fn fail_unrunnable_events(&mut self, cause: &str) -> Result<bool> {
@@ -48,7 +49,7 @@ impl Edit<'_> {
         let commit_seq = self.next_seq();
         for event in events {
             if event.attempt == 1 && event.source != Source::Timers {
-                self.give_seed(&event.id);
+                self.failures().give_seed(&event.id);
             }
             let (outcome, effects, logs) = (Err(Box::new(error.clone())), Vec::new(), Vec::new());
             let run = Handled {
@@ -60,9 +61,9 @@ impl Edit<'_> {
                 was_parked: true,
                 lacked_room: false,
             };
-            self.commit_run(&run, event, commit_seq)?;
+            self.waves().commit_run(&run, event, commit_seq)?;
         }
-        self.revoke()?;
+        self.lease().revoke()?;
         Ok(true)
     }
 }

@@ -9,22 +9,20 @@ use std::cell::LazyCell;
 use tidewell_model::event::{Event, EventId, Source};
 use tidewell_model::feed::FeedItem;
 use tidewell_model::outbox::{Effect, Parcel};
-use tidewell_model::prefetch::prefetch;
-use tidewell_model::wave::{DerivedUpdate, Handled, ReadSet, Verdict, Wave, WaveFate};
+use tidewell_model::wave::{Handled, ReadSet, Verdict, Wave, WaveFate};
 use tidewell_model::{Name, Seq, mark};
 
 use super::queue::{is_stand_in, malformed_row_error};
-use crate::format::rows::{DOCS, EVENTS, GRAPH, INDEXES, KeptSeed, SEEDS, Timer};
+use crate::format::rows::{DOCS, EVENTS, Timer};
+use crate::part;
 use crate::problem::Result;
 use crate::rules::Edit;
 use crate::rules::direct::triggers::Firings;
 
 /// For a wave of one run or none. It has room for all the values that one read may wait for.
 const DERIVED_WAVE_BYTES: usize = 40 << 20;
-/// Other threads have made a build's rows, so they are fetched early.
-const ROWS_AHEAD: usize = 16;
 
-impl Edit<'_> {
+impl Edit<'_, part::Waves> {
     /// The epoch must be current. Returns `None` for a wave that has been judged before.
     /// After `LimitExceeded`, another edit must call [`Self::refuse_large_wave`].
     pub fn wave(&mut self, wave: &Wave) -> Result<Option<Verdict>> {
@@ -32,7 +30,7 @@ impl Edit<'_> {
         if wave.number <= last_number {
             // The feed with its fate may have been lost, which another feed makes plain.
             mark!("a wave comes again after its verdict");
-            self.repeat_feed = true;
+            *self.gathered.repeat_feed_mut() = true;
             return Ok(None);
         }
         let Some(wave) = &wave.without_deltas(|id| self.get(&DOCS, id).ok()??.value.ok()) else {
@@ -61,8 +59,8 @@ impl Edit<'_> {
 
     fn record_fate(&mut self, wave: &Wave, verdict: Verdict) -> Seq {
         let fate = WaveFate { number: wave.number, seq: self.next_seq(), verdict };
-        self.header.last_wave = Some(fate);
-        self.items.push(FeedItem::Wave(fate));
+        *self.header.last_wave_mut() = Some(fate);
+        self.gathered.items_mut().push(FeedItem::Wave(fate));
         fate.seq
     }
 
@@ -75,22 +73,22 @@ impl Edit<'_> {
         if wave.number != last_number + 1 || wave.seen > self.header.seq {
             return Ok(Err(Verdict::Invalid));
         }
-        if self.conflicts(wave.seen, &wave.reads)? || self.misses_a_deploy(wave)? {
+        if self.changes().conflicts(wave.seen, &wave.reads)? || self.misses_a_deploy(wave)? {
             mark!("a wave conflicts with a direct write");
             return Ok(Err(Verdict::Conflict));
         }
-        if self.must_wait_for_followed_values(wave)? {
+        if self.followed().must_wait_for_followed_values(wave)? {
             return Ok(Err(Verdict::FollowedFirst));
         }
-        let firings = match self.firings_of_wave(wave)? {
+        let firings = match self.triggers().firings_of_wave(wave)? {
             Ok(firings) => firings,
             Err(verdict) => return Ok(Err(verdict)),
         };
-        if let Some(verdict) = self.room_for_wave(wave, &firings)? {
+        if let Some(verdict) = self.quota().room_for_wave(wave, &firings)? {
             return Ok(Err(verdict));
         }
         let seqs: Vec<Seq> = wave.handled.iter().map(|handled| handled.seq).collect();
-        Ok(self.take_events(&seqs)?.map(|events| (events, firings)).ok_or(Verdict::Invalid))
+        Ok(self.queue().take_events(&seqs)?.map(|events| (events, firings)).ok_or(Verdict::Invalid))
     }
 
     /// A later holder tells from the change rows alone whether a new value's inputs have changed since its deploy.
@@ -98,8 +96,8 @@ impl Edit<'_> {
     fn misses_a_deploy(&mut self, wave: &Wave) -> Result<bool> {
         let programs = ReadSet { all_programs: true, ..ReadSet::default() };
         Ok(!(wave.writes.is_empty() && wave.handled.is_empty())
-            && self.follows_derived_values()?
-            && self.conflicts(wave.seen, &programs)?)
+            && self.triggers().follows_derived_values()?
+            && self.changes().conflicts(wave.seen, &programs)?)
     }
 
     fn commit_wave(&mut self, wave: &Wave, events: Vec<Event>, mut firings: Firings) -> Result<()> {
@@ -113,22 +111,16 @@ impl Edit<'_> {
                 cause.without_user()
             })
         });
-        self.note_how_far_behind(wave, firings.merges)?;
+        self.followed().note_how_far_behind(wave, firings.merges)?;
         let barrier = self.barrier_of(wave);
         let seq = self.record_fate(wave, Verdict::Committed);
-        self.start_or_stop_notes(wave)?;
+        self.followed().start_or_stop_notes(wave)?;
         self.runs.effort = wave.effort;
         for write in &wave.writes {
-            self.write_value(&write.id, write.value.clone().map(Ok), seq);
+            self.values().write_value(&write.id, write.value.clone().map(Ok), seq);
         }
-        for (at, update) in wave.derived.iter().enumerate() {
-            if let Some(DerivedUpdate::Row { id, value }) = wave.derived.get(at + ROWS_AHEAD) {
-                prefetch(id.as_bytes());
-                value.iter().for_each(|value| prefetch(value.as_bytes()));
-            }
-            self.update_derived(update, seq)?;
-        }
-        self.advance_derived_values(wave, barrier)?;
+        self.values().update_all_derived(&wave.derived, seq)?;
+        self.followed().advance_derived_values(wave, barrier)?;
         for (handled, event) in wave.handled.iter().zip(events) {
             self.commit_run(handled, event, seq)?;
             if wave.handled.len() > 1 {
@@ -138,12 +130,12 @@ impl Edit<'_> {
         }
         for (id, lines) in &wave.derived_logs {
             if let Some(program) = id.derived_parts().and_then(|(program, _)| Name::new(program).ok()) {
-                self.log(&program, id, lines)?;
+                self.logs().log(&program, id, lines)?;
             }
         }
         self.counters.waves_committed += 1;
-        self.fire(firings)?;
-        self.flush_outbox()?;
+        self.triggers().fire(firings)?;
+        self.outbox().flush_outbox()?;
         match (wave.handled.len(), wave.derived_items()) {
             // Runs must not suffer for having shared a wave, so it is refused and they come again in smaller ones.
             (2.., _) => self.check_size(self.setting.wave_bytes),
@@ -153,45 +145,10 @@ impl Edit<'_> {
         }
     }
 
-    fn update_derived(&mut self, update: &DerivedUpdate, seq: Seq) -> Result<()> {
-        match update {
-            DerivedUpdate::Set { id, value, node, .. } => {
-                if let Some(node) = node {
-                    self.put_node(id, node.clone())?;
-                }
-                if let Some(outcome) = value {
-                    self.count_derived_error(id, outcome.is_err())?;
-                    self.write_value(id, value.clone(), seq);
-                }
-                Ok(())
-            }
-            DerivedUpdate::Mark { id, stale } => {
-                mark!("a wave only sets a stale mark");
-                self.put_mark(id, *stale, None)
-            }
-            DerivedUpdate::Stuck { id } => self.put_mark(id, true, Some(seq)),
-            DerivedUpdate::Remove { id } => {
-                self.delete(&GRAPH, id);
-                self.outdate_followed_inputs(id)?;
-                if !id.is_index() {
-                    self.count_derived_error(id, false)?;
-                    self.write_value(id, None, seq);
-                }
-                Ok(())
-            }
-            DerivedUpdate::Row { id, value } => {
-                self.count_index_error(id, value.is_some())?;
-                // As a `Versioned`, without a clone for each of a build's millions.
-                self.write(&INDEXES, id, value.as_ref().map(|value| (seq, Ok::<_, ()>(value))).as_ref());
-                Ok(())
-            }
-        }
-    }
-
     pub(super) fn commit_run(&mut self, handled: &Handled, mut event: Event, seq: Seq) -> Result<()> {
         if is_stand_in(&event) {
-            self.fire_timers_without_marker(event.seq)?;
-            return self.conclude(event, Err(malformed_row_error(EVENTS.kind)), seq);
+            self.timers().fire_timers_without_marker(event.seq)?;
+            return self.outcomes().conclude(event, Err(malformed_row_error(EVENTS.kind)), seq);
         }
         event.hops = handled.nearer_cause.unwrap_or(event.hops);
         self.runs.events += 1;
@@ -199,11 +156,11 @@ impl Edit<'_> {
         let wait = is_a_sign.then(|| self.setting.now.wall.saturating_sub(event.accepted_at));
         self.runs.longest_wait = wait.max(self.runs.longest_wait);
         if let (Source::Timers, EventId::Local { seq: marker, .. }) = (&event.source, &event.id) {
-            return self.fire_due_timers(*marker);
+            return self.timers().fire_due_timers(*marker);
         }
-        self.log(&event.program, &event.id, &handled.logs)?;
+        self.logs().log(&event.program, &event.id, &handled.logs)?;
         if handled.outcome.is_ok() {
-            self.cache.tallies.on_effects(&event.program, handled.effects.len());
+            self.queue().tally_effects(&event.program, handled.effects.len());
             for effect in &handled.effects {
                 self.commit_effect(&event, effect)?;
             }
@@ -211,9 +168,9 @@ impl Edit<'_> {
         if let (Err(error), [Effect::KeepSeed(seed)]) = (&handled.outcome, &handled.effects[..])
             && event.is_failed_by(error)
         {
-            self.put(&SEEDS, &event.id, &KeptSeed(*seed));
+            self.failures().keep_seed(&event.id, *seed);
         }
-        self.conclude(event, handled.outcome.clone(), seq)
+        self.outcomes().conclude(event, handled.outcome.clone(), seq)
     }
 
     fn commit_effect(&mut self, cause: &Event, effect: &Effect) -> Result<()> {
@@ -222,11 +179,12 @@ impl Edit<'_> {
         match effect {
             Effect::Send { target, letter, delay_ms, key } => {
                 if let Some(key) = key {
-                    self.cancel_timer(cause, key)?;
+                    self.timers().cancel_timer(cause, key)?;
                 }
                 let (sender, letter) = (sender.clone(), letter.clone());
                 if *delay_ms == 0 {
                     return self
+                        .outbox()
                         .send(
                             target,
                             cause.hops.through_send(),
@@ -237,18 +195,18 @@ impl Edit<'_> {
                 }
                 let (set_at, key, target) = (self.header.seq, key.clone(), target.clone());
                 self.runs.timers += u64::from(!cause.hops.is_far());
-                self.set_timer(
+                self.timers().set_timer(
                     cause,
                     *delay_ms,
                     &Timer { set_at, sender, key, target, letter, cause: cause.as_cause() },
                 )
             }
             Effect::KeepSeed(_) => Ok(()),
-            Effect::Cancel { key } => self.cancel_timer(cause, key),
+            Effect::Cancel { key } => self.timers().cancel_timer(cause, key),
             Effect::Request(request) => {
-                let seq = self.next_seq();
-                self.add_request(
-                    (seq, self.setting.leadership),
+                let id = (self.next_seq(), self.setting.leadership);
+                self.requests().add_request(
+                    id,
                     sender.clone(),
                     request.traced(cause.traceparent(request.is_confined)),
                     cause.hops.through_send(),

@@ -17,6 +17,7 @@ use crate::format::rows::{
     BURDEN, Burden, CUT_OFF, DEFERRED_CHANGES, EVENTS, FAILURES, FailureRow, HEAVY, Heavy, INDEXES,
     ValueChange,
 };
+use crate::part;
 use crate::problem::{Result, absent_if_malformed};
 use crate::rules::Edit;
 
@@ -64,7 +65,7 @@ impl Accounts {
     }
 }
 
-impl Edit<'_> {
+impl Edit<'_, part::Quota> {
     /// The sum of the accounts, by the last count. It is none in a space that is within confined programs' share.
     pub(super) fn burden(&mut self) -> Result<Burden> {
         let row = if self.keeps_accounts()? { absent_if_malformed(self.get(&BURDEN, &()))? } else { None };
@@ -85,8 +86,8 @@ impl Edit<'_> {
 
     /// The confined programs' accounts so far, and their sum.
     fn settle(&mut self, found: &mut Accounts) -> Result<(Burden, Vec<(Name, Account)>)> {
-        let (owed, mut confined) = (self.owed_events()?, Vec::new());
-        for (program, bytes) in self.bytes_by_trigger(&std::mem::take(&mut found.changes))? {
+        let (owed, mut confined) = (self.triggers().owed_events()?, Vec::new());
+        for (program, bytes) in self.triggers().bytes_by_trigger(&std::mem::take(&mut found.changes))? {
             found.of(program.clone()).deferred += if owed.contains_key(&program) { bytes } else { 0 };
         }
         let mut burden = Burden { events: 0, deferred: found.deferred };
@@ -94,7 +95,7 @@ impl Edit<'_> {
             // Removing a program must not make its space full.
             let row = absent_if_malformed(self.program(program))?;
             if row.map_or_else(
-                || self.was_removed_confined(program),
+                || self.programs().was_removed_confined(program),
                 |it| Ok(it.program.bounds.can.is_some()),
             )? {
                 burden.events += account.failed + account.pending + account.notes;
@@ -203,7 +204,8 @@ impl Edit<'_> {
     pub(in crate::rules) fn note_miss(&mut self, program: &Name, after: Seq) -> Result<()> {
         mark!("a confined program that is cut off misses a change");
         let mut cut_off = absent_if_malformed(self.get(&CUT_OFF, &()))?.unwrap_or_default();
-        let listed = self.list_missed_changes(program, cut_off.failures.get(program).copied(), after)?;
+        let listed =
+            self.failures().list_missed_changes(program, cut_off.failures.get(program).copied(), after)?;
         cut_off.failures.insert(program.clone(), listed);
         self.put(&CUT_OFF, &(), &cut_off);
         Ok(())

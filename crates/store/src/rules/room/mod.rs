@@ -15,6 +15,7 @@ pub use self::size::{Count, CountFor};
 use super::Edit;
 use crate::format::rows::{OVERDRAWN, Overdrawn};
 use crate::format::{Header, period_of_keys};
+use crate::part;
 use crate::problem::{Problem, Result, absent_if_malformed};
 
 /// What a rule may put without asking: marks, counters and the like.
@@ -62,10 +63,18 @@ fn spend(spent: &mut u64, bytes: i64, allowance: u64) -> bool {
     fits
 }
 
-impl Edit<'_> {
+impl<P> Edit<'_, P> {
+    /// For a rule that frees room, stops growth, or only moves or finishes what the space has taken on.
+    pub fn needing_no_room(&mut self) -> &mut Self {
+        self.waive_quota();
+        self
+    }
+}
+
+impl Edit<'_, part::Quota> {
     /// What keeps this growth out, if anything.
     fn lack(&mut self, growth: Growth) -> Result<Option<Lack>> {
-        self.has_asked_for_room = true;
+        *self.gathered.has_asked_for_room_mut() = true;
         // A restore may shrink the space, and must not stop half-way.
         let is_full = self.header.cold.life.restoring.is_none() && self.is_full()?;
         let (lacks_disk, limit) = (self.setting.lacks_disk, self.setting.space_bytes);
@@ -80,7 +89,7 @@ impl Edit<'_> {
         let is_kept = is_full && matches!(growth, Growth::Answer(_) | Growth::Derived(_));
         let before = match is_kept {
             true => absent_if_malformed(self.get(&OVERDRAWN, &()))?.unwrap_or_default(),
-            false => self.overdraft.spent,
+            false => self.gathered.overdraft.spent,
         };
         let mut spent = before;
         let fits = match growth {
@@ -96,7 +105,7 @@ impl Edit<'_> {
             Growth::Copies => !is_far_over || self.header.failures() == 0,
         };
         if !is_kept {
-            self.overdraft.spent = spent;
+            self.gathered.overdraft_mut().spent = spent;
         } else if spent != before {
             self.put(&OVERDRAWN, &(), &spent);
         }
@@ -128,12 +137,6 @@ impl Edit<'_> {
         self.check_room_for(Growth::New).map(|()| self.take_into_use())
     }
 
-    /// For a rule that frees room, stops growth, or only moves or finishes what the space has taken on.
-    pub fn needing_no_room(&mut self) -> &mut Self {
-        self.has_asked_for_room = true;
-        self
-    }
-
     pub fn is_short_of_room(&mut self) -> Result<bool> {
         Ok(self.setting.lacks_disk || self.owners_size()?.counted > self.setting.space_bytes)
     }
@@ -141,11 +144,11 @@ impl Edit<'_> {
     /// Comes after every rule.
     pub(super) fn check_unasked_growth(&mut self) -> Result<()> {
         let is_closed = |header: &Header| header.is_being_deleted() || header.is_off_limits();
-        if self.has_asked_for_room || is_closed(&self.header) || is_closed(self.before) {
+        if self.gathered.has_asked_for_room || is_closed(&self.header) || is_closed(self.before) {
             return Ok(());
         }
         let bytes = self.writes.put_bytes();
-        if self.accepted_bytes > 0 || bytes > BOOKKEEPING_BYTES {
+        if self.gathered.accepted_bytes > 0 || bytes > BOOKKEEPING_BYTES {
             self.check_room_for(Growth::New)
         } else if self.writes.puts().any(|(table, _)| period_of_keys(table).is_some()) {
             self.check_room_for(Growth::Answer(bytes as i64))

@@ -12,6 +12,7 @@ use tidewell_model::{ErrorCode, Name, limits, mark};
 use super::CountFor;
 use crate::format::encoded_size;
 use crate::format::rows::Size;
+use crate::part;
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 use crate::rules::direct::triggers::Firings;
@@ -21,7 +22,7 @@ const COUNTED_ONE_IN: u64 = 16;
 /// Confined programs may add this part beyond the ceiling while the count is under way.
 const RISKED_ONE_IN: u64 = 32;
 
-impl Edit<'_> {
+impl Edit<'_, part::Quota> {
     pub(super) fn share(&self) -> u64 {
         self.setting.space_bytes / 4 * 3
     }
@@ -69,7 +70,7 @@ impl Edit<'_> {
     pub(super) fn recount_if_over_share(&mut self) -> Result<()> {
         let is_over = self.size()?.counted > self.share();
         // Each wave deletes its events.
-        let is_worth_it = self.taken.is_empty() || self.overdraft.refused_share.is_some();
+        let is_worth_it = self.gathered.taken.is_empty() || self.gathered.overdraft.refused_share.is_some();
         self.ask_for_count(CountFor::Listing, is_over && is_worth_it);
         Ok(())
     }
@@ -113,7 +114,7 @@ impl Edit<'_> {
             bytes += derived as u64;
             if !self.fits_share(bytes)? {
                 self.pace_reopening()?;
-                self.overdraft.refused_share = Some(bytes);
+                self.gathered.overdraft_mut().refused_share = Some(bytes);
                 return Ok(Some(Verdict::OverShare { for_derived: true }));
             }
         }
@@ -156,7 +157,7 @@ impl Edit<'_> {
         let risked = self.cache.risked_bytes + if is_risky { bytes } else { 0 };
         let may = !is_risky || risked <= limit / RISKED_ONE_IN || !self.setting.can_be_counted;
         if may {
-            self.cache.risked_bytes = risked;
+            *self.cache.risked_bytes_mut() = risked;
         }
         Ok(may)
     }

@@ -14,6 +14,7 @@ use crate::format::rows::{
 };
 use crate::format::usage::is_usage;
 use crate::format::{successor, tables_of};
+use crate::part;
 use crate::problem::{Result, absent_if_malformed};
 use crate::rules::Edit;
 
@@ -54,10 +55,11 @@ pub struct Count {
     written: Option<u64>,
 }
 
-impl Edit<'_> {
+impl Edit<'_, part::Quota> {
     pub(super) fn size(&mut self) -> Result<Size> {
         if self.cache.size.is_none() {
-            self.cache.size = Some(absent_if_malformed(self.stored.get(&SIZE, &()))?.unwrap_or_default());
+            *self.cache.size_mut() =
+                Some(absent_if_malformed(self.stored.get(&SIZE, &()))?.unwrap_or_default());
         }
         Ok(self.cache.size.unwrap_or_default())
     }
@@ -75,12 +77,12 @@ impl Edit<'_> {
     fn set_size(&mut self, size: Size) {
         let before = self.written_bytes();
         self.put(&SIZE, &(), &size);
-        self.size_row_bytes += self.written_bytes() - before;
-        self.cache.size = Some(size);
+        *self.gathered.size_row_bytes_mut() += self.written_bytes() - before;
+        *self.cache.size_mut() = Some(size);
     }
 
     pub(super) fn ask_for_count(&mut self, purpose: CountFor, is_needed: bool) {
-        self.needs_count = self.needs_count.max(is_needed.then_some(purpose));
+        *self.gathered.needs_count_mut() = self.gathered.needs_count.max(is_needed.then_some(purpose));
     }
 
     pub(in crate::rules) fn is_full(&mut self) -> Result<bool> {
@@ -124,17 +126,17 @@ impl Edit<'_> {
             return Ok(());
         }
         let limit = self.setting.space_bytes;
-        if !self.taken.is_empty() || self.writes.has_deletions() {
+        if !self.gathered.taken.is_empty() || self.writes.has_deletions() {
             // Asks for a count, or events that wait would fail although there is room.
             self.is_full()?;
             self.recount_if_over_share()?;
         }
-        self.header.unsaved_growth += (self.written_bytes() - self.size_row_bytes) as u64;
+        *self.header.unsaved_growth_mut() += (self.written_bytes() - self.gathered.size_row_bytes) as u64;
         if self.header.unsaved_growth < MAX_STEP.min(limit / 64) {
             return Ok(());
         }
         let size @ Size { counted, written, .. } = self.size()?;
-        let written = written + std::mem::take(&mut self.header.unsaved_growth);
+        let written = written + std::mem::take(self.header.unsaved_growth_mut());
         self.set_size(Size { written, ..size });
         // A space that stays just under the limit is not counted all the time.
         let purpose = if self.owners_size()?.counted > limit { CountFor::Room } else { CountFor::Limit };
@@ -158,7 +160,7 @@ impl Edit<'_> {
             }
             count.tables = TABLES
                 .into_iter()
-                .chain(self.periods()?.into_iter().flat_map(tables_of).map(Table::Period))
+                .chain(self.expiry().periods()?.into_iter().flat_map(tables_of).map(Table::Period))
                 .collect();
         }
         let (prefix, limit) = (self.stored.prefix.bytes(), self.setting.space_bytes);
@@ -199,7 +201,7 @@ impl Edit<'_> {
             count.tables_done += 1;
         }
         mark!("a space's size has been counted");
-        (self.header.unsaved_growth, self.cache.risked_bytes) = (0, 0);
+        (*self.header.unsaved_growth_mut(), *self.cache.risked_bytes_mut()) = (0, 0);
         if count.bytes <= self.share() {
             self.end_accounts()?;
         }

@@ -6,6 +6,7 @@ use tidewell_model::{DocId, ErrorCode, Json, Millis, mark};
 use super::{Growth, Lack};
 use crate::format::encoded_size;
 use crate::format::rows::GRAPH;
+use crate::part;
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 use crate::rules::direct::triggers::Firings;
@@ -14,7 +15,7 @@ use crate::rules::direct::triggers::Firings;
 const NOTABLE_BYTES: i64 = 64 << 10;
 const REOPEN_EVERY: Millis = 1_000;
 
-impl Edit<'_> {
+impl Edit<'_, part::Quota> {
     /// The verdict on a wave that lacks room. One that is to wait gets an error, and its holder sends it again.
     pub(in crate::rules) fn room_for_wave(
         &mut self,
@@ -48,7 +49,7 @@ impl Edit<'_> {
         if let Some(lack) = self.lack(Growth::Derived(derived))? {
             mark!("derived values or indexes find no room");
             self.pace_reopening()?;
-            self.overdraft.has_stopped_derived = true;
+            self.gathered.overdraft_mut().has_stopped_derived = true;
             return Ok(Some(match lack {
                 Lack::Disk => Verdict::LacksDisk { for_derived: true },
                 _ => Verdict::ValueTooLarge { at: 0 },
@@ -63,13 +64,13 @@ impl Edit<'_> {
     /// Comes before each refusal after which the holder opens the space afresh.
     pub(super) fn pace_reopening(&mut self) -> Result<()> {
         let now = self.setting.now.mono;
-        if now < self.overdraft.reopens_from {
+        if now < self.gathered.overdraft.reopens_from {
             return Err(Problem::refused(
                 ErrorCode::Overloaded,
                 "the space's derived values have just been stopped",
             ));
         }
-        self.overdraft.reopens_from = now + REOPEN_EVERY;
+        self.gathered.overdraft_mut().reopens_from = now + REOPEN_EVERY;
         Ok(())
     }
 

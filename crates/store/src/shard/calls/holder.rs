@@ -46,7 +46,7 @@ impl Shard {
         if seen > inherited || self.header(call.context, call.space).is_ok_and(|it| it.has_leapt_over(seen)) {
             let evidence = format!("an executor has seen seq {seen}, which it never had");
             self.edit(call.context, call.space, |edit| {
-                edit.notice_rollback(seen, evidence);
+                edit.life().notice_rollback(seen, evidence);
                 Ok(())
             })?;
         }
@@ -80,8 +80,8 @@ impl Shard {
         let has_lasted = self.unreadable.has_lasted(call.space);
         let fail = |edit: &mut Edit<'_>| {
             let edit = edit.needing_no_room();
-            Ok(*held_up == HeldUp::All && edit.fail_unrunnable_events(&cause)?
-                || has_lasted && edit.set_unreadable_events_aside()?)
+            Ok(*held_up == HeldUp::All && edit.queue().fail_unrunnable_events(&cause)?
+                || has_lasted && edit.queue().set_unreadable_events_aside()?)
         };
         let have_failed = self.edit(call.context, call.space, fail).unwrap_or(false);
         if !have_failed {
@@ -96,17 +96,17 @@ impl Shard {
         let lacks_one =
             |edit: &mut Edit<'_>| Ok(wave.handled.iter().any(|it| edit.stored_event(it.seq).is_err()));
         if self.edit(call.context, call.space, lacks_one).unwrap_or(false) {
-            self.chore(call.context, call.space, |edit| edit.revoke());
+            self.chore(call.context, call.space, |edit| edit.lease().revoke());
         }
     }
 
     pub(super) fn wave(&mut self, call: &mut Call<'_, '_>, wave: &Wave) -> Answer {
         let judged = self.edit_and_stay_open(call.context, call.space, |edit| {
-            edit.header.is_leased_at(wave.epoch).then(|| edit.wave(wave)).transpose()
+            edit.header.is_leased_at(wave.epoch).then(|| edit.waves().wave(wave)).transpose()
         });
         let judged = match judged {
             Err(Problem::Refused(error)) if error.code == ErrorCode::LimitExceeded => {
-                let refuse = |edit: &mut Edit<'_>| Ok(edit.refuse_large_wave(wave));
+                let refuse = |edit: &mut Edit<'_>| Ok(edit.waves().refuse_large_wave(wave));
                 Some(Some(self.edit(call.context, call.space, refuse)?))
             }
             Err(problem @ Problem::Disk(_)) => {
@@ -160,7 +160,7 @@ impl Shard {
         if !self.header(call.context, call.space)?.is_leased_at(epoch) {
             return Ok(Some(Response::Superseded));
         }
-        if !self.edit(call.context, call.space, |edit| edit.release(seen))? {
+        if !self.edit(call.context, call.space, |edit| edit.lease().release(seen))? {
             mark!("work arrives as a lease is given back");
             return Ok(Some(Response::Done));
         }

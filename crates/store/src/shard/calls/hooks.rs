@@ -16,8 +16,9 @@ impl Shard {
         if let Some(challenge) = scheme.challenge_in(&delivery.body) {
             return Ok(Some(Response::Challenge(challenge)));
         }
-        let status =
-            self.edit_and_stay_open(call.context, call.space, |edit| edit.take_webhook(delivery, genuine))?;
+        let status = self.edit_and_stay_open(call.context, call.space, |edit| {
+            edit.posts().take_webhook(delivery, genuine)
+        })?;
         Ok(Some(Response::Hooked(scheme, Box::new(status))))
     }
 }

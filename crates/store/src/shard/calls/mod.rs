@@ -31,7 +31,7 @@ struct Call<'a, 'b> {
 type Answer = Result<Option<Response>>;
 
 fn name_holder(edit: &mut Edit<'_>) -> Result<Response> {
-    edit.ensure_holder();
+    edit.lease().ensure_holder();
     let none = || Problem::refused(ErrorCode::Unavailable, "no executor is available to compute the answer");
     edit.header.holder().map(Response::AskExecutor).ok_or_else(none)
 }
@@ -86,15 +86,17 @@ impl Shard {
                 let (before, mut bears) = (self.header(call.context, call.space)?.seq, false);
                 let fires = !commit.skips_triggers;
                 let seq = self.write_under_key(call, |edit, claim| {
-                    bears = fires && edit.bears_on_followed_values(&commit.writes)?;
-                    edit.commit(commit, claim)
+                    bears = fires && edit.followed().bears_on_followed_values(&commit.writes)?;
+                    edit.commits().commit(commit, claim)
                 })?;
                 if fires {
                     self.await_followed_values(call.context, call.space, before, bears);
                 }
                 Ok(Some(Response::Committed(seq)))
             }
-            Request::Triggers(ids) => self.run(call, |edit| edit.with_triggers(ids).map(Response::Triggers)),
+            Request::Triggers(ids) => {
+                self.run(call, |edit| edit.triggers().with_triggers(ids).map(Response::Triggers))
+            }
             Request::Guarded(write, guard) => self.write_guarded(call, *write, guard),
             Request::Deploy { .. }
             | Request::Upgrade { .. }
@@ -109,7 +111,8 @@ impl Shard {
 
             Request::Post { program, stream, payload, user, key, wait, cause } => {
                 let post = Post { program, stream, payload, user, key, cause };
-                let status = self.edit_and_stay_open(call.context, call.space, |edit| edit.post(post))?;
+                let status =
+                    self.edit_and_stay_open(call.context, call.space, |edit| edit.posts().post(post))?;
                 self.answer_or_wait(call, status.map_err(Problem::Refused)?, wait)
             }
             Request::Hook(delivery) => self.take_webhook(call, &delivery),
@@ -134,8 +137,8 @@ impl Shard {
             }
             Request::Figures => {
                 let needs_a_count = self.edit_in_any_state(call.context, call.space, |edit| {
-                    edit.refresh_figures()?;
-                    edit.has_outgrown_its_count()
+                    edit.values().refresh_figures()?;
+                    edit.quota().has_outgrown_its_count()
                 })?;
                 if needs_a_count && self.counts.keep_waiting(call.space, call.asker, call.context.now.mono) {
                     return Ok(None);
@@ -156,7 +159,7 @@ impl Shard {
             }
             Request::Status => self.status(call),
             Request::InjectFault(InjectedFault::Load { prefix, mode }) => {
-                self.run(call, |edit| edit.inject_fault(prefix, mode).map(|()| Response::Done))
+                self.run(call, |edit| edit.commits().inject_fault(prefix, mode).map(|()| Response::Done))
             }
             Request::InjectFault(InjectedFault::Evict) => {
                 self.revoke(call.context, call.space).map(|()| Some(Response::Done))
@@ -169,7 +172,7 @@ impl Shard {
                 self.run(call, |edit| {
                     if seen > edit.header.seq || edit.header.has_leapt_over(seen) {
                         let evidence = format!("a watcher has seen seq {seen}, which it never had");
-                        edit.notice_rollback(seen, evidence);
+                        edit.life().notice_rollback(seen, evidence);
                     }
                     Ok(Response::Watching(position, edit.tenant()))
                 })
@@ -221,7 +224,7 @@ impl Shard {
     }
 
     fn write_guarded(&mut self, call: &mut Call<'_, '_>, write: Request, guard: Guard) -> Answer {
-        self.write_under_key(call, |edit, claim| edit.write_guarded(write, guard, claim)).map(Some)
+        self.write_under_key(call, |edit, claim| edit.commits().write_guarded(write, guard, claim)).map(Some)
     }
 
     /// The rule hands out its claim if the key is new, so that a refusal can be kept under it. Its inner error is kept
@@ -235,7 +238,7 @@ impl Shard {
         match (self.edit(call.context, call.space, |edit| rule(edit, &mut claim)), claim) {
             (Err(Problem::Refused(error)), Some(claim)) => {
                 let error =
-                    self.edit(call.context, call.space, |edit| Ok(edit.keep_refusal(claim, error)))?;
+                    self.edit(call.context, call.space, |edit| Ok(edit.keys().keep_refusal(claim, error)))?;
                 Err(Problem::Refused(error))
             }
             (verdict, _) => verdict?.map_err(|error| Problem::Refused(error.kept())),
@@ -268,7 +271,7 @@ impl Shard {
         wait: Millis,
     ) -> Answer {
         if wait > 0 {
-            let find = |edit: &mut Edit<'_>| edit.find_event(&id, only_for.as_ref());
+            let find = |edit: &mut Edit<'_>| edit.outcomes().find_event(&id, only_for.as_ref());
             if let Some(status) = self.edit_and_stay_open(call.context, call.space, find)? {
                 return self.answer_or_wait(call, status, wait);
             }
@@ -284,7 +287,9 @@ impl Shard {
             return self.pass_to_reader(call, Request::Read(selection));
         }
         self.run(call, |edit| {
-            query.into_iter().try_for_each(|query| edit.check_query(&query.program, &query.name))?;
+            query
+                .into_iter()
+                .try_for_each(|query| edit.programs().check_query(&query.program, &query.name))?;
             mark!("a read needs an executor");
             name_holder(edit)
         })
@@ -314,8 +319,10 @@ impl Shard {
         let unreadable = self.unreadable.records_of(call.space);
         self.edit_in_any_state(call.context, call.space, |edit| {
             // The oldest event may be just what cannot be read.
-            let oldest_pending_ms =
-                edit.oldest_pending_ms().or_else(|problem| unreadable.as_ref().map(|_| 0).ok_or(problem))?;
+            let oldest_pending_ms = edit
+                .queue()
+                .oldest_pending_ms()
+                .or_else(|problem| unreadable.as_ref().map(|_| 0).ok_or(problem))?;
             Ok(Some(Response::Status(SpaceStatus {
                 seq: edit.header.seq,
                 tenant: edit.tenant(),
@@ -324,7 +331,7 @@ impl Shard {
                 leader,
                 replicas,
                 pending_events: edit.header.pending_events
-                    + edit.owed_events().unwrap_or_default().values().sum::<u64>(),
+                    + edit.triggers().owed_events().unwrap_or_default().values().sum::<u64>(),
                 pending_effects: edit.header.pending_effects(),
                 oldest_pending_ms,
                 stuck: stuck || unreadable.is_some(),
@@ -335,13 +342,13 @@ impl Shard {
                 is_being_restored: edit.header.cold.life.restoring.is_some(),
                 derived_errors: edit.header.cold.trouble.derived_errors,
                 // The status must come from a damaged space too.
-                broken_indexes: edit.broken_indexes().unwrap_or_default(),
+                broken_indexes: edit.values().broken_indexes().unwrap_or_default(),
             })))
         })
     }
 
     pub(super) fn revoke(&mut self, context: &mut Context<'_>, space: &Name) -> Result<()> {
-        self.edit(context, space, |edit| edit.revoke())?;
+        self.edit(context, space, |edit| edit.lease().revoke())?;
         self.end_turn(context, space);
         Ok(())
     }
@@ -350,7 +357,7 @@ impl Shard {
         let cleared: std::result::Result<(), Refusal> =
             self.with_faults.clone().iter().try_for_each(|space| {
                 let cleared = self.edit(context, space, |edit| {
-                    edit.clear_faults();
+                    edit.commits().clear_faults();
                     Ok(())
                 });
                 cleared.map_err(|problem| report(context, space, problem))

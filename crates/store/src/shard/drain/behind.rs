@@ -68,7 +68,9 @@ impl Shard {
         let records = || format!("the effects for {target:?}").into();
         let is_damaged = self.unreadable.has_lasted(&source);
         let resumed = mark.as_ref().map_or(Some(true), |mark| {
-            self.read_outbox(context, &source, records, |edit| edit.resume(&target, above, mark, is_damaged))
+            self.read_outbox(context, &source, records, |edit| {
+                edit.outbox().resume(&target, above, mark, is_damaged)
+            })
         });
         if resumed != Some(true) {
             self.drain.flow(&pair).mark = resumed.and(mark);
@@ -85,7 +87,9 @@ impl Shard {
             }
             // A delivery without rows asks for the mark.
             let rows = mark.as_ref().and_then(|mark| {
-                self.read_outbox(context, &source, records, |edit| edit.fillers(&target, above, mark))
+                self.read_outbox(context, &source, records, |edit| {
+                    edit.outbox().fillers(&target, above, mark)
+                })
             });
             let (after, rows) = (mark.unwrap_or_default().head(), rows.unwrap_or_default());
             return Some(Delivery { source, target, after, rows });

@@ -236,10 +236,11 @@ impl Shard {
         // A restore may stay interrupted for days, and another space's deletion must not wait for that.
         let mark = if notices > 0 && self.restores.is_putting_back(&target) {
             rows.truncate(notices);
-            let taken = self.edit_in_any_state(context, &target, |edit| edit.deliver(&source, after, rows));
+            let taken =
+                self.edit_in_any_state(context, &target, |edit| edit.inbox().deliver(&source, after, rows));
             taken.map_err(|problem| report(context, &target, problem)).ok()
         } else {
-            self.bring_events(context, &target, |edit| edit.deliver(&source, after, rows))
+            self.bring_events(context, &target, |edit| edit.inbox().deliver(&source, after, rows))
         };
         match mark {
             Some(mark) if last.is_some_and(|last| mark.covers(last)) => Acknowledgement::Taken,
@@ -253,10 +254,11 @@ impl Shard {
 
     fn check_mark(&mut self, context: &mut Context<'_>, source: &Name, target: &Name) {
         let records = || format!("the record of effects from {source:?}").into();
-        let is_read = self.read_outbox(context, target, records, |edit| edit.mark_of(source)).is_some();
+        let is_read =
+            self.read_outbox(context, target, records, |edit| edit.inbox().mark_of(source)).is_some();
         if !is_read && self.unreadable.has_lasted(target) {
             self.chore(context, target, |edit| {
-                edit.needing_no_room().give_up_mark(source);
+                edit.needing_no_room().inbox().give_up_mark(source);
                 Ok(())
             });
         }

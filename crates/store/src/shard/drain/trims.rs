@@ -105,7 +105,7 @@ impl Shard {
     pub(super) fn try_to_trim(&mut self, context: &mut Context<'_>, space: &Name) -> Result<()> {
         let Some(trims) = self.drain.trims.take(space) else { return Ok(()) };
         let trimmed = self.edit_in_any_state(context, space, |edit| {
-            edit.trim(trims.iter().cloned());
+            edit.outbox().trim(trims.iter().cloned());
             Ok(())
         });
         trimmed.inspect_err(|_| {

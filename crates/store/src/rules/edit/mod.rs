@@ -3,7 +3,12 @@
 //! An edit works on a copy of the header and collects its writes, so one that fails is simply dropped
 //! and leaves nothing behind. It does change the space's cache, which is dropped with it.
 
+mod parts;
+mod writes;
+
 use std::collections::BTreeMap;
+use std::marker::PhantomData;
+use std::ops::Deref;
 
 use serde::Serialize;
 use smallvec::SmallVec;
@@ -15,15 +20,16 @@ use tidewell_model::outbox::OutboxRow;
 use tidewell_model::storage::Table;
 use tidewell_model::{DocId, ErrorCode, Leadership, Millis, Name, Now, Seq, limits};
 
+use self::parts::TendsAllRows;
+use self::writes::Writes;
 use super::effects::outbox::Outgoing;
-use super::writes::Writes;
 use super::{Cache, CountFor, Overdraft, Unwritten};
 use crate::admission::{Finished, Seniority, Ticket};
 use crate::format::rows::RequestKey;
 use crate::format::{Family, Header, KeyPart, Reader, Row};
 use crate::known_keys::{KeyTime, KnownKeys};
 use crate::problem::{Problem, Result};
-use crate::{Counters, Executors, Keyring};
+use crate::{Counters, Executors, Keyring, part};
 
 pub const MAX_WRITTEN_BYTES: usize = 32 << 20;
 
@@ -62,26 +68,40 @@ pub struct Setting<'a> {
     pub is_watched: bool,
     /// A restore, or a commit that skips triggers, waits for its followed values to catch up.
     pub skipping_is_next: bool,
+    /// [`crate::Config::own_sends`].
+    pub own_sends: usize,
+    /// Unless the header says that the outbox is empty, it may have undelivered rows for the space itself.
+    pub may_have_own_rows: bool,
+    pub overdraft: Overdraft,
 }
 
-pub struct Edit<'a> {
+/// An edit as the [part](crate::part) `P` holds it. `parts` says what that may change, and whom it may call.
+#[repr(C)]
+pub struct Edit<'a, P = part::Leader> {
     pub(super) setting: Setting<'a>,
     /// The space as it was before this edit.
     pub stored: Reader<'a>,
-    pub header: Header,
-    pub(super) cache: &'a mut Cache,
+    pub(super) before: &'a Header,
+    pub(super) unwritten: &'a Unwritten,
+    pub header: Lent<Header, P>,
+    pub(super) cache: Lent<&'a mut Cache, P>,
+    pub gathered: Lent<Gathered<'a>, P>,
+    pub(super) writes: Lent<Writes, P>,
+    /// Any part may count in these two.
+    pub(super) counters: Counters,
+    pub runs: Finished,
+}
+
+/// What an edit has gathered so far, besides its header and its rows.
+pub struct Gathered<'a> {
     pub(super) known_keys: &'a mut KnownKeys,
     /// That of the idempotency key which it has used.
     pub(super) key_time: KeyTime,
-    pub(super) counters: Counters,
     pub(super) outgoing: BTreeMap<Name, Outgoing>,
     /// The size of those rows.
     pub(super) outgoing_bytes: usize,
     /// Those that have been written, by target.
     pub(super) sent: Vec<(Name, Vec<OutboxRow>)>,
-    /// [`crate::Config::own_sends`], or 0 if the outbox may have undelivered rows for the space itself.
-    pub own_sends: usize,
-    pub(super) unwritten: &'a Unwritten,
     pub(super) accepted: Unwritten,
     /// What those would take as rows.
     pub(super) accepted_bytes: usize,
@@ -92,7 +112,6 @@ pub struct Edit<'a> {
     /// Sends the holder a feed even if the seq has not risen.
     pub(super) repeat_feed: bool,
     pub(super) nudge: bool,
-    pub runs: Finished,
     /// The request that has asked for room in an overloaded space.
     pub applicant: Option<Ticket>,
     pub needs_count: Option<CountFor>,
@@ -108,8 +127,6 @@ pub struct Edit<'a> {
     pub dozing_request: Option<RequestKey>,
     /// What has shown this edit that the space has lost commits.
     pub(super) rollback: Option<String>,
-    pub(super) before: &'a Header,
-    pub(super) writes: Writes,
 }
 
 /// An edit that succeeded, for the shard to apply.
@@ -145,19 +162,12 @@ impl<'a> Edit<'a> {
         known_keys: &'a mut KnownKeys,
         counters: Counters,
     ) -> Self {
-        Self {
-            setting,
-            stored,
-            header: before.clone(),
-            cache,
+        let gathered = Gathered {
             known_keys,
             key_time: KeyTime::Unknown,
-            counters,
             outgoing: BTreeMap::new(),
             outgoing_bytes: 0,
             sent: Vec::new(),
-            own_sends: 0,
-            unwritten,
             accepted: Unwritten::default(),
             accepted_bytes: 0,
             taken: SmallVec::new(),
@@ -166,91 +176,111 @@ impl<'a> Edit<'a> {
             values: Vec::new(),
             repeat_feed: false,
             nudge: false,
-            runs: Finished::default(),
             applicant: None,
             needs_count: None,
-            overdraft: Overdraft::default(),
+            overdraft: setting.overdraft,
             has_asked_for_room: false,
             size_row_bytes: 0,
             needs_referees: false,
             first_request: None,
             dozing_request: None,
             rollback: None,
+        };
+        Self {
+            setting,
+            stored,
             before,
-            writes: Writes::new(),
+            unwritten,
+            header: Lent::new(before.clone()),
+            cache: Lent::new(cache),
+            gathered: Lent::new(gathered),
+            writes: Lent::new(Writes::new()),
+            counters,
+            runs: Finished::default(),
         }
     }
 
     pub fn apply<T>(&mut self, rule: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        self.enter_leadership()?;
+        self.lease().enter_leadership()?;
         let value = rule(self)?;
-        self.flush_outbox()?;
+        self.outbox().flush_outbox()?;
         // Nobody else hears of a chore's refusal.
         self.check_size(limits::EDIT_BYTES)
             .inspect_err(|_| tracing::warn!(space = %self.space(), "an edit is too large, and is refused"))?;
-        self.check_unasked_growth()?;
-        self.note_growth().map(|()| value)
+        self.quota().check_unasked_growth()?;
+        self.quota().note_growth().map(|()| value)
     }
 
     /// Completes the edit. Work gets a holder here, in the write that brings it.
     pub fn finish(mut self) -> Edited {
         if self.needs_holder() {
-            self.ensure_holder();
+            self.lease().ensure_holder();
         }
-        self.note_written_keys();
+        self.keys().note_written_keys();
         let has_changed = self.has_changes();
         if has_changed {
-            self.header.age = self.setting.age;
-            self.record_time_check();
+            self.header.0.age = self.setting.age;
+            self.timers().record_time_check();
             let key = self.stored.prefix.bytes();
-            self.header.store(self.before, |tag, row| {
-                self.writes.push_encoded(Table::Spaces, [key, &[tag]], &row.unwrap_or_default());
+            self.header.0.store(self.before, |tag, row| {
+                self.writes.0.push_encoded(Table::Spaces, [key, &[tag]], &row.unwrap_or_default());
             });
         }
         let has_news = self.has_raised_seq() || self.header.epoch != self.before.epoch;
         Edited {
             bytes: self.written_bytes(),
             has_changed,
-            accepted: self.accepted,
-            taken: self.taken,
-            header: self.header,
-            writes: self.writes,
-            feed: (has_news || self.repeat_feed).then_some(self.items),
-            nudge: self.nudge,
-            sent: self.sent,
-            finished: self.finished,
-            values: self.values,
+            accepted: self.gathered.0.accepted,
+            taken: self.gathered.0.taken,
+            header: self.header.0,
+            writes: self.writes.0,
+            feed: (has_news || self.gathered.0.repeat_feed).then_some(self.gathered.0.items),
+            nudge: self.gathered.0.nudge,
+            sent: self.gathered.0.sent,
+            finished: self.gathered.0.finished,
+            values: self.gathered.0.values,
             counters: self.counters,
-            rollback: self.rollback,
+            rollback: self.gathered.0.rollback,
         }
     }
 
     pub fn has_changes(&self) -> bool {
-        !self.writes.is_empty() || self.header != *self.before
+        !self.writes.is_empty() || *self.header != *self.before
     }
 
     /// Gives the edit up, and forgets whatever it may have put into the cache.
-    pub fn abort(self, problem: &Problem) {
-        if self.written_bytes() > 0 || !self.taken.is_empty() || !matches!(problem, Problem::Refused(_)) {
-            *self.cache = Cache::default();
+    pub fn abort(mut self, problem: &Problem) {
+        if self.written_bytes() > 0
+            || !self.gathered.0.taken.is_empty()
+            || !matches!(problem, Problem::Refused(_))
+        {
+            self.cache.clear();
         }
     }
+}
 
+/// What all parts may do.
+impl<'a, P> Edit<'a, P> {
     pub(super) fn space(&self) -> &'a Name {
         self.stored.space
     }
 
     pub(super) fn next_seq(&mut self) -> Seq {
-        self.enter_era();
-        self.header.seq += 1;
+        self.enter::<part::Life>().enter_era();
+        self.header.0.seq += 1;
         tidewell_model::mark::show_seq(self.space(), self.header.seq, &self.setting.now);
         self.header.seq
     }
 
     pub(super) fn take_into_use(&mut self) {
         if !self.header.cold.life.is_in_use {
-            (self.header.cold.life.is_in_use, self.header.cold.life.vacant_until) = (true, self.before.seq);
+            (self.header.0.cold.life.is_in_use, self.header.0.cold.life.vacant_until) =
+                (true, self.before.seq);
         }
+    }
+
+    pub(super) fn waive_quota(&mut self) {
+        self.gathered.0.has_asked_for_room = true;
     }
 
     pub(super) fn has_raised_seq(&self) -> bool {
@@ -258,44 +288,43 @@ impl<'a> Edit<'a> {
     }
 
     /// Reads a row as this edit has left it so far.
-    pub(super) fn get<K: KeyPart, R: Row>(&mut self, family: &Family<K, R>, key: &K) -> Result<Option<R>> {
-        match self.writes.last(family.table, self.stored.prefix.key(family.tag, key)) {
+    pub(super) fn get<K: KeyPart, R: Row, O>(
+        &mut self,
+        family: &Family<K, R, O>,
+        key: &K,
+    ) -> Result<Option<R>> {
+        match self.writes.0.last(family.table, self.stored.prefix.key(family.tag, key)) {
             Some(row) => row.map(|bytes| family.decode(bytes)).transpose(),
             None => self.stored.get(family, key),
         }
     }
 
-    pub(super) fn put<K: KeyPart, R: Serialize>(&mut self, family: &Family<K, R>, key: &K, row: &R) {
+    pub(super) fn put<K: KeyPart, R: Serialize>(&mut self, family: &Family<K, R, P>, key: &K, row: &R) {
         self.write(family, key, Some(row));
     }
 
     /// Puts a row under a key that has never had one.
-    pub(super) fn insert<K: KeyPart, R: Serialize>(&mut self, family: &Family<K, R>, key: &K, row: &R) {
+    pub(super) fn insert<K: KeyPart, R: Serialize>(&mut self, family: &Family<K, R, P>, key: &K, row: &R) {
         self.put(family, key, row);
-        self.writes.mark_last_as_new();
+        self.writes.0.mark_last_as_new();
     }
 
-    pub(super) fn delete<K: KeyPart, R>(&mut self, family: &Family<K, R>, key: &K) {
+    pub(super) fn delete<K: KeyPart, R>(&mut self, family: &Family<K, R, P>, key: &K) {
         self.write(family, key, None::<&()>);
     }
 
-    /// Replaces a row by the key that a scan gave.
-    pub(super) fn put_scanned<K, R: Serialize>(&mut self, family: &Family<K, R>, key: &[u8], row: &R) {
-        self.write(family, &key, Some(row));
-    }
-
     /// Deletes a row by the key that a scan gave.
-    pub(super) fn delete_scanned<K, R>(&mut self, family: &Family<K, R>, key: &[u8]) {
+    pub(super) fn delete_scanned<K, R>(&mut self, family: &Family<K, R, P>, key: &[u8]) {
         self.write(family, &key, None::<&()>);
     }
 
     pub(super) fn written_bytes(&self) -> usize {
-        self.writes.bytes() + self.accepted_bytes
+        self.writes.bytes() + self.gathered.0.accepted_bytes
     }
 
     /// Whether the edit has outgrown what it may add to a log entry.
     pub(super) fn check_size(&self, limit: usize) -> Result<()> {
-        if self.written_bytes() + self.outgoing_bytes <= limit {
+        if self.written_bytes() + self.gathered.0.outgoing_bytes <= limit {
             return Ok(());
         }
         let message = format!("the request writes more than the limit of {} MiB", limit >> 20);
@@ -304,20 +333,63 @@ impl<'a> Edit<'a> {
 
     pub(super) fn write<K, R>(
         &mut self,
-        family: &Family<K, R>,
+        family: &Family<K, R, P>,
+        key: &impl KeyPart,
+        row: Option<&impl Serialize>,
+    ) {
+        self.write_any(family, key, row);
+    }
+
+    fn write_any<K, R, O>(
+        &mut self,
+        family: &Family<K, R, O>,
         key: &impl KeyPart,
         row: Option<&impl Serialize>,
     ) {
         #[cfg(feature = "next")]
         if let Some(row) = row.and_then(|row| crate::format::next::encode(self.setting.version, family, row))
         {
-            return self.writes.push_encoded(
+            return self.writes.0.push_encoded(
                 family.table,
                 [&self.stored.prefix.key(family.tag, key), &[]],
                 &row,
             );
         }
         let row = row.map(|row| (self.setting.version, row));
-        self.writes.push(family.table, |text| self.stored.prefix.write_key(family.tag, key, text), row);
+        self.writes.0.push(family.table, |text| self.stored.prefix.write_key(family.tag, key, text), row);
+    }
+}
+
+/// These take the keys that a scan gave.
+impl<P: TendsAllRows> Edit<'_, P> {
+    pub(super) fn put_foreign<K, R: Serialize, O>(&mut self, family: &Family<K, R, O>, key: &[u8], row: &R) {
+        self.write_any(family, &key, Some(row));
+    }
+
+    pub(super) fn delete_foreign<K, R, O>(&mut self, family: &Family<K, R, O>, key: &[u8]) {
+        self.write_any(family, &key, None::<&()>);
+    }
+
+    /// `key` begins with its family's tag. An empty row deletes.
+    pub(super) fn write_encoded(&mut self, table: Table, key: &[u8], row: &[u8]) {
+        self.writes.0.push_encoded(table, [self.stored.prefix.bytes(), key], row);
+    }
+}
+
+/// A state that all may read. The part `P` changes its own share through the methods that `parts` gives it.
+#[repr(transparent)]
+pub struct Lent<T, P>(T, PhantomData<P>);
+
+impl<T, P> Lent<T, P> {
+    fn new(state: T) -> Self {
+        Self(state, PhantomData)
+    }
+}
+
+impl<T, P> Deref for Lent<T, P> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0
     }
 }

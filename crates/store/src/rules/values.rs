@@ -1,0 +1,74 @@
+//! Writing documents, derived values and the rows of indexes.
+
+use tidewell_model::load::Versioned;
+use tidewell_model::prefetch::prefetch;
+use tidewell_model::wave::{DerivedUpdate, DerivedValue};
+use tidewell_model::{DocId, Seq, mark};
+
+use crate::format::rows::{INDEXES, values_of};
+use crate::part;
+use crate::problem::Result;
+use crate::rules::Edit;
+
+/// Other threads have made a build's rows, so they are fetched early.
+const ROWS_AHEAD: usize = 16;
+
+impl Edit<'_, part::Values> {
+    /// Writes or deletes a document or a derived value.
+    pub(super) fn write_value(&mut self, id: &DocId, value: Option<DerivedValue>, version: Seq) {
+        self.followed().note_write(id, version);
+        let doc = value.map(|value| Versioned { version, value });
+        match &doc {
+            Some(doc) => self.put(values_of(id), id, doc),
+            None => self.delete(values_of(id), id),
+        }
+        if self.setting.is_watched {
+            self.gathered.values_mut().push((id.clone(), doc));
+        }
+    }
+
+    pub(super) fn update_all_derived(&mut self, updates: &[DerivedUpdate], seq: Seq) -> Result<()> {
+        for (at, update) in updates.iter().enumerate() {
+            if let Some(DerivedUpdate::Row { id, value }) = updates.get(at + ROWS_AHEAD) {
+                prefetch(id.as_bytes());
+                value.iter().for_each(|value| prefetch(value.as_bytes()));
+            }
+            self.update_derived(update, seq)?;
+        }
+        Ok(())
+    }
+
+    fn update_derived(&mut self, update: &DerivedUpdate, seq: Seq) -> Result<()> {
+        match update {
+            DerivedUpdate::Set { id, value, node, .. } => {
+                if let Some(node) = node {
+                    self.followed().put_node(id, node.clone())?;
+                }
+                if let Some(outcome) = value {
+                    self.count_derived_error(id, outcome.is_err())?;
+                    self.write_value(id, value.clone(), seq);
+                }
+                Ok(())
+            }
+            DerivedUpdate::Mark { id, stale } => {
+                mark!("a wave only sets a stale mark");
+                self.followed().put_mark(id, *stale, None)
+            }
+            DerivedUpdate::Stuck { id } => self.followed().put_mark(id, true, Some(seq)),
+            DerivedUpdate::Remove { id } => {
+                self.followed().remove_node(id)?;
+                if !id.is_index() {
+                    self.count_derived_error(id, false)?;
+                    self.write_value(id, None, seq);
+                }
+                Ok(())
+            }
+            DerivedUpdate::Row { id, value } => {
+                self.count_index_error(id, value.is_some())?;
+                // As a `Versioned`, without a clone for each of a build's millions.
+                self.write(&INDEXES, id, value.as_ref().map(|value| (seq, Ok::<_, ()>(value))).as_ref());
+                Ok(())
+            }
+        }
+    }
+}
