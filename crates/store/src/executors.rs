@@ -56,7 +56,7 @@ pub(crate) struct Lessee {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Health {
+pub(crate) enum HolderState {
     Well,
     /// Alive, but much busier than another that could take some of its leases.
     Crowded(Crowding),
@@ -275,25 +275,25 @@ impl Executors {
     }
 
     /// Judges a holder for a shard that has been led since `led_since`, and keeps it probed.
-    pub(crate) fn health(&self, holder: Lessee, now: Millis, led_since: Millis) -> Health {
+    pub(crate) fn health(&self, holder: Lessee, now: Millis, led_since: Millis) -> HolderState {
         let Some(peer) = self.peers.get(&holder.node) else {
-            return if now < led_since + SILENCE { Health::Well } else { Health::Gone };
+            return if now < led_since + SILENCE { HolderState::Well } else { HolderState::Gone };
         };
         peer.holds_leases.store(true, Relaxed);
         let listening_since = peer.probed_since.unwrap_or(now).max(led_since.min(self.in_touch_since));
         let is_silent = now >= peer.heard_at.max(listening_since) + SILENCE;
         if is_silent && now >= peer.clogged_until || peer.is_absent {
-            return Health::Gone;
+            return HolderState::Gone;
         }
         // An earlier leader may have known a newer start than an earlier beat shows.
         match peer.beat.filter(|_| peer.heard_at >= led_since) {
-            Some(beat) if beat.draining || beat.boot != holder.boot => Health::Gone,
+            Some(beat) if beat.draining || beat.boot != holder.boot => HolderState::Gone,
             Some(beat) => match self.crowding(holder.node, beat, now) {
-                Some(crowding) => Health::Crowded(crowding),
-                None if !self.is_home(peer) && self.is_home_welcoming(holder.node, now) => Health::Away,
-                None => Health::Well,
+                Some(crowding) => HolderState::Crowded(crowding),
+                None if !self.is_home(peer) && self.is_home_welcoming(holder.node, now) => HolderState::Away,
+                None => HolderState::Well,
             },
-            None => Health::Well,
+            None => HolderState::Well,
         }
     }
 
@@ -362,7 +362,7 @@ mod tests {
             executors.on_beat(10, other, idle);
             executors.tick(10);
             let health = executors.health(Lessee { node: own, boot: 1 }, 10, 0);
-            (health == Health::Well, executors.choose(10, None).unwrap().node == own)
+            (health == HolderState::Well, executors.choose(10, None).unwrap().node == own)
         };
         assert_eq!(judge(Role::Executor, false), (false, false));
         assert_eq!(judge(Role::Both, false), (true, true));

@@ -36,7 +36,7 @@ enum Kind {
     OutboxRow(outbox::OutboxRow),
     Timer(rows::Timer),
     DueTimer(rows::DueTimer),
-    Tick(rows::Tick),
+    NextTick(rows::NextTick),
     PendingRequest(rows::PendingRequest),
     KeyUse(rows::KeyUse),
     Conclusion(rows::Conclusion),

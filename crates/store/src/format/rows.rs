@@ -134,7 +134,7 @@ pub const TIMERS: Family<TimerKey, Timer, part::Timers> = Family::new(Queues, b'
 pub const DUE_TIMERS: Family<(Seq, u64), DueTimer, part::Timers> =
     Family::new(Queues, b'u', "delayed send that is due");
 /// By when to look at it, which is when it is due unless it has to wait, and its schedule's number.
-pub const TICKS: Family<(UnixMs, u64), Tick, part::Schedules> = Family::new(Queues, b's', "schedule");
+pub const TICKS: Family<(UnixMs, u64), NextTick, part::Schedules> = Family::new(Queues, b's', "schedule");
 pub const REQUESTS: Family<RequestKey, PendingRequest, part::Requests> =
     Family::new(Queues, b'h', "HTTP request");
 /// By a request's seq: the values of secrets that its attempts have carried.
@@ -524,7 +524,7 @@ pub struct DueTimer {
 
 /// A schedule's next tick.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Tick {
+pub struct NextTick {
     pub program: Name,
     pub schedule: Schedule,
     pub due: UnixMs,
@@ -532,9 +532,9 @@ pub struct Tick {
     pub last_event: Option<Seq>,
 }
 
-impl super::Row for Tick {}
+impl super::Row for NextTick {}
 
-impl Tick {
+impl NextTick {
     pub fn name(&self) -> (Name, Name) {
         (self.program.clone(), self.schedule.stream.clone())
     }

@@ -17,7 +17,7 @@ pub struct Filter {
     /// Each is twice as large as the one before. Only the last takes keys.
     parts: Vec<Box<[Block]>>,
     /// How many more it takes.
-    room: usize,
+    free: usize,
 }
 
 fn place(digest: &Digest, blocks: usize) -> (usize, Block) {
@@ -45,16 +45,16 @@ impl Filter {
 
     /// `None` if it would grow by more than `spare` bytes. So no filter is left that lacks a key.
     pub fn with(mut self, digest: &Digest, spare: &mut usize) -> Option<Self> {
-        if self.room == 0 {
+        if self.free == 0 {
             let blocks = self.parts.last().map_or(FIRST_BLOCKS, |last| MOST_BLOCKS.min(2 * last.len()));
             *spare = spare.checked_sub(weight(blocks))?;
             self.parts.push(vec![Block::default(); blocks].into());
-            self.room = blocks * KEYS_PER_BLOCK;
+            self.free = blocks * KEYS_PER_BLOCK;
         }
         let part = self.parts.last_mut()?;
         let (block, bits) = place(digest, part.len());
         part[block].iter_mut().zip(bits).for_each(|(word, bit)| *word |= bit);
-        self.room -= 1;
+        self.free -= 1;
         Some(self)
     }
 }

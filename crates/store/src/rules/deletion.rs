@@ -12,7 +12,7 @@ use tidewell_model::storage::{Scan, Table};
 use tidewell_model::{ErrorCode, HashSet, Name, Seq, Tenant, Text, mark};
 
 use super::effects::outbox::target_and_number;
-use super::events::idempotency::Claim;
+use super::events::idempotency::KeyClaim;
 use super::events::queue::is_for_a_row;
 use super::{Edit, check_tenant};
 use crate::format::rows::{
@@ -54,7 +54,7 @@ impl Edit<'_, part::Deletion> {
         seen: Seq,
         key: Option<&Text>,
     ) -> Result<Tenant> {
-        let claim = key.map(Claim::bare);
+        let claim = key.map(KeyClaim::bare);
         if let Some((key, claim)) = key.zip(claim.as_ref()) {
             if let Some(NextTenant(next)) = self.stored.get(&DELETION_KEYS, &claim.digest)? {
                 return Ok(next);

@@ -19,14 +19,14 @@ mod tenancy;
 mod usage;
 mod values;
 
-pub use self::events::idempotency::Claim;
+pub use self::events::idempotency::KeyClaim;
 pub use cache::Cache;
 pub use deletion::{Erasure, being_deleted};
 pub use direct::barrier::{can_stop_a_program, values_are_behind};
 pub use direct::deploy::no_such_program;
 pub use edit::{Edit, MAX_WRITTEN_BYTES, Setting};
 pub use effects::dates::{AFTER_ALL_DATES, CLEAR_GAP};
-pub use effects::http::{Due, SHORT_BACKOFF};
+pub use effects::http::{DueRequests, SHORT_BACKOFF};
 pub use effects::outbox::Trim;
 pub use effects::secrets::Reencryption;
 pub use events::hooks::hook_and_digest;

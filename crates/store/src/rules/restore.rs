@@ -8,7 +8,7 @@ use tidewell_model::storage::Table;
 use tidewell_model::{ErrorCode, Millis, Name, Seq, Text};
 
 use super::Edit;
-use super::events::idempotency::Claim;
+use super::events::idempotency::KeyClaim;
 use crate::format::contents::secrets_in;
 use crate::format::rows::{
     DOCS, FAULTS, HOOK_KEY_AGES, HOOK_KEYS, PERIODS, PROGRAMS, RECEIPTS, SIZE, STAMPED_KEYS,
@@ -22,8 +22,8 @@ pub(super) fn refusal(space: &Name, reason: &str) -> Problem {
 }
 
 /// The key under which a step is remembered, so that a late copy of it does nothing.
-pub(super) fn claim_of(run: u64, step: &str) -> Claim {
-    Claim::bare(&format!("restore {run} {step}").into())
+pub(super) fn claim_of(run: u64, step: &str) -> KeyClaim {
+    KeyClaim::bare(&format!("restore {run} {step}").into())
 }
 
 impl<P> Edit<'_, P> {

@@ -7,7 +7,7 @@ use tidewell_model::load::Page;
 use tidewell_model::request::Response;
 
 use super::Snapshot;
-use crate::format::rows::{HELD, OPEN, PendingRequest, REQUESTS, TICKS, TIMERS, Tick, Timer, TimerKey};
+use crate::format::rows::{HELD, NextTick, OPEN, PendingRequest, REQUESTS, TICKS, TIMERS, Timer, TimerKey};
 use crate::format::{Span, decode, pair_in};
 use crate::problem::Result;
 
@@ -55,7 +55,7 @@ impl Snapshot<'_> {
         let page = match kind {
             PendingKind::Timers => self.timers(after, limit),
             PendingKind::Schedules => self.page(&TICKS, &span, limit, |key, row| {
-                Ok(pair_in(key).zip(decode(row)).map(|(place, Tick { program, schedule, due, .. })| {
+                Ok(pair_in(key).zip(decode(row)).map(|(place, NextTick { program, schedule, due, .. })| {
                     Pending { due, place, program, what: PendingEffect::Tick(schedule) }
                 }))
             }),

@@ -102,7 +102,7 @@ impl Channels {
         now: Millis,
     ) -> Result<Position> {
         let subscriber = subscriber(asker);
-        self.check_room(subscriber, space, &targets)?;
+        self.check_memory(subscriber, space, &targets)?;
         let channel = self.open.entry(subscriber).or_insert_with(|| {
             self.last_id = self.last_id.wrapping_add(1);
             Channel { id: self.last_id, pushed: 0, renewed_at: now, targets: BTreeMap::new() }
@@ -120,7 +120,7 @@ impl Channels {
         Ok(Position { channel: channel.id, pushed: channel.pushed, stale: Vec::new() })
     }
 
-    fn check_room(&self, subscriber: Subscriber, space: &Name, targets: &[Target]) -> Result<()> {
+    fn check_memory(&self, subscriber: Subscriber, space: &Name, targets: &[Target]) -> Result<()> {
         let known = self.open.get(&subscriber).and_then(|channel| channel.targets.get(space));
         let new = targets.iter().filter(|target| known.is_none_or(|known| !known.contains_key(target)));
         let more: usize = new.map(weight).sum();

@@ -1,7 +1,7 @@
 //! Starting programs' HTTP requests, so that a slow host delays only those that go to it.
 //!
-//! A request that falls due joins the lane of its space and host, of which only the keys are in memory. Hosts take
-//! turns, and so do the lanes of each host.
+//! A request that falls due joins the line of its space and host, of which only the keys are in memory. Hosts take
+//! turns, and so do the lines of each host.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -12,10 +12,10 @@ use super::agenda::Agenda;
 use super::chores::RETRY_AFTER;
 use crate::format::rows::RequestKey;
 use crate::http::is_worth_repeating;
-use crate::rules::{Due, SHORT_BACKOFF};
+use crate::rules::{DueRequests, SHORT_BACKOFF};
 use crate::{Action, Context, Host, HttpAnswer, HttpResult, HttpSlot, HttpSlots};
 
-const IN_FLIGHT_FOR_A_LANE: usize = 16;
+const IN_FLIGHT_FOR_A_LINE: usize = 16;
 /// Beside their reserves. One host, or one space, gets half of them at most.
 const PLACES: usize = 512;
 const TURNS_PER_TICK: usize = 64;
@@ -27,8 +27,8 @@ const FOUND_PER_TURN: usize = 64;
 pub struct Outbound {
     /// By the monotonic clock: the spaces in which a request may fall due.
     pub agenda: Agenda,
-    spaces: BTreeMap<Name, Lanes>,
-    /// For each host, the spaces whose lanes have a request to start. `hosts` has its keys, in the order of their turns.
+    spaces: BTreeMap<Name, SpaceLines>,
+    /// For each host, the spaces whose lines have a request to start. `hosts` has its keys, in the order of their turns.
     ready: BTreeMap<Host, VecDeque<Name>>,
     hosts: VecDeque<Host>,
     places: HttpSlots,
@@ -43,8 +43,8 @@ pub struct Outbound {
 pub type Attempts = BTreeMap<Name, BTreeSet<RequestKey>>;
 
 #[derive(Debug, Default)]
-struct Lanes {
-    by_host: BTreeMap<Host, Lane>,
+struct SpaceLines {
+    by_host: BTreeMap<Host, HostLine>,
     /// The requests in any of them.
     known: BTreeSet<RequestKey>,
     /// All requests before it are known.
@@ -52,7 +52,7 @@ struct Lanes {
 }
 
 #[derive(Debug, Default)]
-struct Lane {
+struct HostLine {
     waiting: VecDeque<RequestKey>,
     in_flight: BTreeMap<RequestKey, HttpSlot>,
     is_ready: bool,
@@ -77,14 +77,19 @@ impl Default for Outbound {
 impl Outbound {
     /// A row that is not known may now lie at this key or after it.
     pub fn on_queued(&mut self, space: &Name, key: RequestKey) {
-        if let Some(lanes) = self.spaces.get_mut(space) {
-            lanes.cursor = lanes.cursor.min(key);
+        if let Some(lines) = self.spaces.get_mut(space) {
+            lines.cursor = lines.cursor.min(key);
         }
     }
 
-    pub fn on_emptied(&mut self, space: &Name) {
-        self.agenda.set(space, None);
-        self.dozing.remove(space);
+    /// Takes a space's count of requests, before and after an edit.
+    pub fn track(&mut self, space: &Name, old: u64, new: u64) {
+        if new > old {
+            self.agenda.set(space, Some(0));
+        } else if new == 0 && old > 0 {
+            self.agenda.set(space, None);
+            self.dozing.remove(space);
+        }
     }
 
     fn dozing_for(&mut self, space: &Name, host: Host) -> Option<&mut BTreeMap<RequestKey, Millis>> {
@@ -105,34 +110,34 @@ impl Outbound {
 
     pub fn attempts(&self) -> Attempts {
         let keys =
-            |lanes: &Lanes| lanes.by_host.values().flat_map(|it| it.in_flight.keys().copied()).collect();
-        self.spaces.iter().map(|(space, lanes)| (space.clone(), keys(lanes))).collect()
+            |lines: &SpaceLines| lines.by_host.values().flat_map(|it| it.in_flight.keys().copied()).collect();
+        self.spaces.iter().map(|(space, lines)| (space.clone(), keys(lines))).collect()
     }
 
     pub fn has_any_of(&self, space: &Name) -> bool {
         self.spaces.contains_key(space)
     }
 
-    /// Changes a lane, and then gives it a turn or drops it, as it needs.
-    fn with_lane<T>(
+    /// Changes a line, and then gives it a turn or drops it, as it needs.
+    fn with_line<T>(
         &mut self,
         space: &Name,
         host: Host,
-        change: impl FnOnce(&mut Lane, &mut BTreeSet<RequestKey>, &mut HttpSlots) -> T,
+        change: impl FnOnce(&mut HostLine, &mut BTreeSet<RequestKey>, &mut HttpSlots) -> T,
     ) -> T {
-        let lanes = self.spaces.entry(space.clone()).or_default();
-        let lane = lanes.by_host.entry(host).or_default();
-        let value = change(lane, &mut lanes.known, &mut self.places);
-        if !lane.is_ready && !lane.waiting.is_empty() && lane.in_flight.len() < IN_FLIGHT_FOR_A_LANE {
-            lane.is_ready = true;
+        let lines = self.spaces.entry(space.clone()).or_default();
+        let line = lines.by_host.entry(host).or_default();
+        let value = change(line, &mut lines.known, &mut self.places);
+        if !line.is_ready && !line.waiting.is_empty() && line.in_flight.len() < IN_FLIGHT_FOR_A_LINE {
+            line.is_ready = true;
             let spaces = self.ready.entry(host).or_default();
             self.hosts.extend(spaces.is_empty().then_some(host));
             spaces.push_back(space.clone());
         }
-        if lane.waiting.is_empty() && lane.in_flight.is_empty() {
-            lanes.by_host.remove(&host);
+        if line.waiting.is_empty() && line.in_flight.is_empty() {
+            lines.by_host.remove(&host);
         }
-        if lanes.by_host.is_empty() {
+        if lines.by_host.is_empty() {
             self.spaces.remove(space);
         }
         value
@@ -141,36 +146,36 @@ impl Outbound {
     fn line_up(&mut self, space: &Name, requests: Vec<(RequestKey, Host)>) {
         for (key, host) in requests {
             self.dozing_for(space, host).and_then(|dozing| dozing.remove(&key));
-            self.with_lane(space, host, |lane, known, _| {
-                lane.waiting.extend(known.insert(key).then_some(key));
+            self.with_line(space, host, |line, known, _| {
+                line.waiting.extend(known.insert(key).then_some(key));
             });
         }
     }
 
-    /// The first of a host's ready lanes that may take a place. Only spaces that hold some are passed over.
-    fn first_with_room(&self, host: Host, now: Millis) -> Option<usize> {
+    /// The first of a host's ready lines that may take a place. Only spaces that hold some are passed over.
+    fn first_with_place(&self, host: Host, now: Millis) -> Option<usize> {
         let spaces = self.ready.get(&host).filter(|_| self.places.has_room_for(host, now))?;
         spaces.iter().position(|space| self.places.room(space, host, now) > 0)
     }
 
-    /// Whose turn it is, and the requests that it may start. They stay in their lane.
+    /// Whose turn it is, and the requests that it may start. They stay in their line.
     fn next_turn(&mut self, now: Millis) -> Option<(Name, Host, Vec<RequestKey>)> {
         let mut hosts = self.hosts.iter().take(PLACES).enumerate();
-        let found = hosts.find_map(|(index, &host)| Some((index, self.first_with_room(host, now)?)));
+        let found = hosts.find_map(|(index, &host)| Some((index, self.first_with_place(host, now)?)));
         // The next look goes on where this one ended.
         self.hosts.rotate_left(found.map_or(self.hosts.len().min(PLACES), |(index, _)| index));
-        let (_, lane) = found?;
+        let (_, line) = found?;
         let host = self.hosts.pop_front()?;
-        let spaces = self.ready.get_mut(&host).expect("a host with a turn has ready lanes");
-        let space = spaces.remove(lane)?;
+        let spaces = self.ready.get_mut(&host).expect("a host with a turn has ready lines");
+        let space = spaces.remove(line)?;
         if spaces.is_empty() {
             self.ready.remove(&host);
         } else {
             self.hosts.push_back(host);
         }
-        let lane = &self.spaces[&space].by_host[&host];
-        let room = self.places.room(&space, host, now).min(IN_FLIGHT_FOR_A_LANE - lane.in_flight.len());
-        Some((space, host, lane.waiting.iter().take(room).copied().collect()))
+        let line = &self.spaces[&space].by_host[&host];
+        let room = self.places.room(&space, host, now).min(IN_FLIGHT_FOR_A_LINE - line.in_flight.len());
+        Some((space, host, line.waiting.iter().take(room).copied().collect()))
     }
 }
 
@@ -192,7 +197,7 @@ impl Shard {
             let Some(space) = self.outbound.agenda.first_due(context.now.mono) else { break };
             self.line_up_requests(context, &space);
         }
-        let led_for = context.now.mono.saturating_sub(self.opened_at);
+        let led_for = context.now.mono.saturating_sub(self.standing.opened_at());
         let full_at = self.written_bytes + WRITTEN_PER_TICK;
         for _ in 0..TURNS_PER_TICK {
             if self.written_bytes >= full_at {
@@ -206,15 +211,15 @@ impl Shard {
                 })
                 .unzip();
             self.outbound
-                .with_lane(&space, host, |_, known, _| keys.iter().for_each(|key| _ = known.remove(key)));
+                .with_line(&space, host, |_, known, _| keys.iter().for_each(|key| _ = known.remove(key)));
             self.outbound.line_up(&space, moved.unwrap_or_default());
-            self.outbound.with_lane(&space, host, |lane, known, places| {
-                lane.is_ready = false;
-                lane.waiting.drain(..keys.len());
+            self.outbound.with_line(&space, host, |line, known, places| {
+                line.is_ready = false;
+                line.waiting.drain(..keys.len());
                 for key in jobs.iter().flatten().map(|job| job.ticket.key) {
                     known.insert(key);
                     let place = places.take(&space, host, context.now.mono).expect("the turn had room");
-                    lane.in_flight.insert(key, place);
+                    line.in_flight.insert(key, place);
                 }
             });
             match jobs {
@@ -234,28 +239,29 @@ impl Shard {
     }
 
     fn line_up_requests(&mut self, context: &mut Context<'_>, space: &Name) {
-        let mut lanes = self.outbound.spaces.remove(space).unwrap_or_default();
+        let mut lines = self.outbound.spaces.remove(space).unwrap_or_default();
         let due = self.chore(context, space, |edit| {
-            edit.requests().find_due_requests(&lanes.known, lanes.cursor, FOUND_PER_TURN)
+            edit.requests().find_due_requests(&lines.known, lines.cursor, FOUND_PER_TURN)
         });
-        let due =
-            due.unwrap_or(Due { requests: Vec::new(), cursor: lanes.cursor, next_in: Some(RETRY_AFTER) });
+        let due = due.unwrap_or(DueRequests {
+            requests: Vec::new(),
+            cursor: lines.cursor,
+            next_in: Some(RETRY_AFTER),
+        });
         self.outbound.agenda.set(space, due.next_in.map(|wait| context.now.mono + wait));
-        lanes.cursor = due.cursor;
-        if !lanes.known.is_empty() || !due.requests.is_empty() {
-            self.outbound.spaces.insert(space.clone(), lanes);
+        lines.cursor = due.cursor;
+        if !lines.known.is_empty() || !due.requests.is_empty() {
+            self.outbound.spaces.insert(space.clone(), lines);
         }
         self.outbound.line_up(space, due.requests);
     }
 
     /// Takes the end of an attempt that this shard, or an earlier leadership of it, has started.
     pub fn on_http(&mut self, context: &mut Context<'_>, answer: HttpAnswer) {
-        if self.holds.is_on() {
-            return self.holds.answers.push(answer);
-        }
+        let Some(answer) = self.waiting.unless_cut(answer) else { return };
         let (space, host, key) = (answer.ticket.space.clone(), answer.ticket.host, answer.ticket.key);
-        self.outbound.with_lane(&space, host, |lane, known, places| {
-            if let Some(place) = lane.in_flight.remove(&key) {
+        self.outbound.with_line(&space, host, |line, known, places| {
+            if let Some(place) = line.in_flight.remove(&key) {
                 known.remove(&key);
                 places.give_back(&space, host, place, answer.result(), context.now.mono);
             }

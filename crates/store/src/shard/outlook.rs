@@ -19,7 +19,7 @@ impl Shard {
     /// Adds this shard's part. Whatever waits for the wall clock must show here, as all in `timers` does.
     pub fn look_ahead(&mut self, context: &mut Context<'_>, outlook: &mut Outlook) {
         self.read_more_headers(context, usize::MAX);
-        let mut next = outlook.next.take().into_iter().chain(self.timers.iter().next().cloned()).min();
+        let mut next = outlook.next.take().into_iter().chain(self.chores.next_timer().cloned()).min();
         for (_, space) in Vec::from_iter(self.outbound.agenda.iter().cloned()) {
             let Ok(header) = self.header(context, &space) else { continue };
             if header.cold.http.requests > 0 && !self.outbound.has_any_of(&space) {
@@ -33,7 +33,7 @@ impl Shard {
         outlook.next = next;
         let busy =
             || self.leases.any_busy().or(self.outbound.any_space()).or(self.drain.any_source()).cloned();
-        outlook.busy = outlook.busy.take().or_else(busy).or_else(|| self.deferrals.first_due(u64::MAX));
-        outlook.failing.extend(self.roster.failing.iter().cloned());
+        outlook.busy = outlook.busy.take().or_else(busy).or_else(|| self.chores.any_owing_space());
+        outlook.failing.extend(self.overview.failing().iter().cloned());
     }
 }

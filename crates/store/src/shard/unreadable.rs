@@ -12,7 +12,7 @@ const LAPSES_AFTER: Millis = 2_000;
 const GIVEN_UP_AFTER: Millis = 30_000;
 
 #[derive(Debug)]
-struct Report {
+struct Complaint {
     records: Text,
     since: Millis,
     renewed_at: Millis,
@@ -20,13 +20,13 @@ struct Report {
 
 #[derive(Debug, Default)]
 pub struct Unreadable {
-    reports: BTreeMap<Name, Report>,
+    reports: BTreeMap<Name, Complaint>,
 }
 
 impl Unreadable {
     pub fn report(&mut self, space: &Name, records: Text, now: Millis) {
         let since = self.reports.get(space).map_or(now, |it| it.since);
-        self.reports.insert(space.clone(), Report { records, since, renewed_at: now });
+        self.reports.insert(space.clone(), Complaint { records, since, renewed_at: now });
     }
 
     pub fn has_lasted(&self, space: &Name) -> bool {

@@ -9,7 +9,7 @@ use super::triggers::Firings;
 use crate::format::rows::DOCS;
 use crate::part;
 use crate::problem::{Problem, Result};
-use crate::rules::events::idempotency::Claim;
+use crate::rules::events::idempotency::KeyClaim;
 use crate::rules::{Edit, Growth};
 
 /// About what a kept seq takes.
@@ -21,9 +21,9 @@ impl Edit<'_, part::Commits> {
     pub fn commit(
         &mut self,
         commit: Commit,
-        new_claim: &mut Option<Claim>,
+        new_claim: &mut Option<KeyClaim>,
     ) -> Result<std::result::Result<Seq, ApiError>> {
-        let claim = Claim::of_commit(&commit);
+        let claim = KeyClaim::of_commit(&commit);
         let Commit { expect, writes, user, key, skips_triggers } = commit;
         if let Some(seq) = self.keys().earlier_answer(claim.as_ref())? {
             return Ok(Ok(seq));

@@ -12,7 +12,7 @@ use crate::format::rows::{FINGERPRINT_KEYS, StoredSecret};
 use crate::part;
 use crate::problem::{Result, absent_if_malformed};
 use crate::rules::Edit;
-use crate::rules::events::idempotency::Claim;
+use crate::rules::events::idempotency::KeyClaim;
 
 /// What the client asked for, whatever the compiler has made of it. Stored hashes are of this very text.
 fn as_given(write: &Request, expect: Option<Expect>) -> Json {
@@ -59,7 +59,7 @@ impl Edit<'_, part::Keys> {
         (user, key): (&Text, &Text),
         write: &Request,
         expect: Option<Expect>,
-    ) -> Result<Claim> {
+    ) -> Result<KeyClaim> {
         let given = as_given(write, expect);
         let fingerprint = if matches!(write, Request::SetSecret { value: Some(_), .. }) {
             self.keep_fingerprint_keys()?;
@@ -67,7 +67,7 @@ impl Edit<'_, part::Keys> {
         } else {
             xxh3_64(given.as_bytes())
         };
-        let mut claim = Claim::with_fingerprint(user, key, fingerprint);
+        let mut claim = KeyClaim::with_fingerprint(user, key, fingerprint);
         if let Some(earlier) = self.earlier_use(&claim)?.filter(|it| it.fingerprint != fingerprint)
             && self.is_keyed_hash(earlier.fingerprint, given.as_bytes())?
         {

@@ -9,7 +9,7 @@ use crate::format::rows::{FirstAnswer, SECRETS};
 use crate::part;
 use crate::problem::{Problem, Result};
 use crate::rules::events::refusals::kept_refusal;
-use crate::rules::{Claim, Edit};
+use crate::rules::{Edit, KeyClaim};
 
 /// Of what exists but has no version: a secret, or a program whose row is malformed.
 const UNKNOWN_VERSION: Seq = Seq::MAX;
@@ -20,7 +20,7 @@ impl Edit<'_, part::Commits> {
         &mut self,
         write: Request,
         Guard { user, key, expect }: Guard,
-        new_claim: &mut Option<Claim>,
+        new_claim: &mut Option<KeyClaim>,
     ) -> Result<std::result::Result<Response, ApiError>> {
         let claim = key.map(|key| self.keys().claim_of((&user, &key), &write, expect)).transpose()?;
         if let Some(answer) = self.keys().first_answer(claim.as_ref())? {

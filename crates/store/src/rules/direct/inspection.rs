@@ -4,7 +4,7 @@ use tidewell_model::limits::DOC_ID_BYTES;
 use tidewell_model::storage::{Scan, Table};
 use tidewell_model::{DocId, Text};
 
-use super::put_back::{Effort, document_id};
+use super::put_back::{StepReads, document_id};
 use crate::format::rows::{DOCS, INDEXES};
 use crate::format::{Span, successor};
 use crate::part;
@@ -27,7 +27,7 @@ const SECTIONS: [(Table, u8, u8); 5] = [
 impl Edit<'_, part::Restore> {
     /// Returns where to go on, if there is more.
     pub(super) fn inspect(&self, after: Option<DocId>) -> Result<Option<Text>> {
-        let mut effort = Effort::default();
+        let mut effort = StepReads::default();
         match after.as_ref().and_then(|it| hex::decode(it.as_str().strip_prefix(PAST_DOCUMENTS)?).ok()) {
             Some(place) => self.inspect_other_rows(&place, effort),
             None => match self.inspect_documents(after, &mut effort)? {
@@ -37,7 +37,7 @@ impl Edit<'_, part::Restore> {
         }
     }
 
-    fn inspect_documents(&self, after: Option<DocId>, effort: &mut Effort) -> Result<Option<Text>> {
+    fn inspect_documents(&self, after: Option<DocId>, effort: &mut StepReads) -> Result<Option<Text>> {
         let mut stopped_at = None;
         self.stored.scan(&DOCS, &Span::all().after(after.as_ref()), |key, row| {
             let id = document_id(key)?;
@@ -47,7 +47,7 @@ impl Edit<'_, part::Restore> {
         Ok(stopped_at)
     }
 
-    fn inspect_other_rows(&self, from: &[u8], mut effort: Effort) -> Result<Option<Text>> {
+    fn inspect_other_rows(&self, from: &[u8], mut effort: StepReads) -> Result<Option<Text>> {
         let (prefix, (&first, own_key)) = (self.stored.prefix, from.split_first().unwrap_or((&0, &[])));
         for (section, (table, first_tag, last_tag)) in (0..).zip(SECTIONS).skip(first.into()) {
             let resumed = [&prefix.bytes()[..], if section == first { own_key } else { &[] }].concat();

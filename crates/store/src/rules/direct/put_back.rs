@@ -32,12 +32,12 @@ const OPEN: &str = "open";
 
 /// What a step has read.
 #[derive(Default)]
-pub(super) struct Effort {
+pub(super) struct StepReads {
     rows: usize,
     bytes: usize,
 }
 
-impl Effort {
+impl StepReads {
     pub(super) fn is_spent_by(&mut self, row: &[u8]) -> bool {
         (self.rows, self.bytes) = (self.rows + 1, self.bytes + row.len());
         self.rows >= ROWS_PER_STEP || self.bytes >= BYTES_PER_STEP
@@ -137,7 +137,7 @@ impl Edit<'_, part::Restore> {
             name_in(key).inspect(|name| _ = vacant.remove(name));
             Ok(!vacant.is_empty())
         })?;
-        let (mut effort, mut seqs) = (Effort::default(), Vec::new());
+        let (mut effort, mut seqs) = (StepReads::default(), Vec::new());
         let first = std::mem::replace(searched, Seq::MAX).max(self.header.first_event);
         if !vacant.is_empty() {
             self.stored.scan(&EVENTS, &Span::all().from(&first), |key, row| {
@@ -284,7 +284,7 @@ impl Edit<'_, part::Restore> {
     ) -> Result<Option<Text>> {
         let through = saved.last().filter(|_| !is_last).map(|(id, _)| id.clone());
         let mut writes = BTreeMap::from_iter(saved.into_iter().map(|(id, value)| (id, Some(value))));
-        let (mut effort, mut stopped_at) = (Effort::default(), None);
+        let (mut effort, mut stopped_at) = (StepReads::default(), None);
         self.stored.scan(&DOCS, &Span::all().after(after.as_ref()), |key, row| {
             let id = document_id(key)?;
             if through.as_ref().is_some_and(|through| id > *through) {

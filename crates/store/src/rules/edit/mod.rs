@@ -51,7 +51,7 @@ pub struct Setting<'a> {
     /// The most that one space may cache.
     pub cache_bytes: usize,
     /// New events are refused once this many are pending, times their request's advantage.
-    pub room: Option<f32>,
+    pub backlog_bound: Option<f32>,
     pub seniority: &'a Seniority,
     pub wave_bytes: usize,
     pub trigger_bytes: usize,

@@ -40,7 +40,7 @@ const BYTES_PER_STEP: usize = 4_096;
 
 /// Requests that have fallen due, and where and how soon to look for more.
 #[derive(Default)]
-pub struct Due {
+pub struct DueRequests {
     pub requests: Vec<(RequestKey, Host)>,
     pub cursor: RequestKey,
     pub next_in: Option<Millis>,
@@ -130,8 +130,11 @@ impl Edit<'_, part::Requests> {
         known: &BTreeSet<RequestKey>,
         cursor: RequestKey,
         mut budget: usize,
-    ) -> Result<Due> {
-        let mut due = Due { cursor: cursor.max((self.header.cold.http.request_floor, 0)), ..Due::default() };
+    ) -> Result<DueRequests> {
+        let mut due = DueRequests {
+            cursor: cursor.max((self.header.cold.http.request_floor, 0)),
+            ..DueRequests::default()
+        };
         if self.header.cold.http.requests == 0 {
             return Ok(due);
         }

@@ -70,7 +70,7 @@ impl EventTally {
         ahead(own, self.lines.values().map(|line| line.events)) + unread
     }
 
-    /// A space's room goes by its pace. Where another program's slow events set that, it says nothing of this one's.
+    /// A space's bound goes by its pace. Where another program's slow events set that, it says nothing of this one's.
     fn is_burst(&self, program: &Name, now: UnixMs) -> bool {
         self.lines.get(program).is_none_or(|line| now < line.since + BURST_TIME)
             && self.lines.values().any(|line| now >= line.since + STANDS_AFTER && line.events > 1)
@@ -178,15 +178,15 @@ impl Edit<'_, part::Queue> {
         user: &Text,
         key: Option<&Text>,
     ) -> Result<()> {
-        let room = self.setting.room.map(|room| {
+        let bound = self.setting.backlog_bound.map(|bound| {
             let ticket = Ticket::new(self.space().space_hash(), user, key.map(|key| &**key));
             *self.gathered.applicant_mut() = Some(ticket);
-            (room * self.setting.seniority.advantage(ticket, self.setting.now.mono)).ceil() as u64
+            (bound * self.setting.seniority.advantage(ticket, self.setting.now.mono)).ceil() as u64
         });
-        let (room, limit) = (room.unwrap_or(u64::MAX), self.setting.backlog_events);
+        let (bound, limit) = (bound.unwrap_or(u64::MAX), self.setting.backlog_events);
         let (pending, now) = (self.header.pending_events, self.setting.now.wall);
         let (mut ahead, mut is_burst) = (pending, false);
-        if pending >= room.min(limit) {
+        if pending >= bound.min(limit) {
             let tally = self.event_tally();
             let length = |program: &&Name| tally.lines.get(*program).map(|line| line.events);
             let Some(longest) = programs.iter().max_by_key(length) else { return Ok(()) };
@@ -200,10 +200,10 @@ impl Edit<'_, part::Queue> {
                 "the program has reached the limit of {} undelivered effects",
                 limits::OUTBOX_ROWS_FOR_POSTS
             )
-        } else if ahead >= room && !is_burst {
+        } else if ahead >= bound && !is_burst {
             "the space gets more events than it can handle, and their wait has been growing".to_owned()
         } else {
-            if pending >= room.min(limit) {
+            if pending >= bound.min(limit) {
                 mark!("an event passes another program's backlog");
             }
             return Ok(());

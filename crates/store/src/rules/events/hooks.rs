@@ -8,7 +8,7 @@ use tidewell_model::hook::{Delivery, Scheme, Verified, unverified};
 use tidewell_model::limits::{HOOK_KEY_MS, HOOK_TOLERANCE_MS};
 use tidewell_model::{Cause, ErrorCode, Millis, Now, Text, UnixMs, mark};
 
-use super::idempotency::Claim;
+use super::idempotency::KeyClaim;
 use crate::Keyring;
 use crate::format::rows::{FAILURE_NUMBERS, HOOK_KEY_AGES, HOOK_KEYS, HookKey, RECEIPTS, SECRETS};
 use crate::format::{Reader, Span, number_in};
@@ -34,7 +34,7 @@ pub(super) fn due(oldest: Millis) -> Millis {
 /// The hook's name, and what the delivery is known by.
 pub fn hook_and_digest(delivery: &Delivery, key: &Text) -> (Text, Digest) {
     let hook = format!("{}/{}", delivery.program, delivery.stream).into();
-    let digest = Claim::with_fingerprint(&hook, key, 0).digest;
+    let digest = KeyClaim::with_fingerprint(&hook, key, 0).digest;
     (hook, digest)
 }
 

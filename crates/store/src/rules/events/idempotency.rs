@@ -24,7 +24,7 @@ const MOST_AHEAD: Millis = 24 * 3_600_000;
 
 /// A user's key, and the request that it came with.
 #[derive(Clone)]
-pub struct Claim {
+pub struct KeyClaim {
     user: Text,
     key: Text,
     /// Stands for those two. It is cryptographic, so that no user can find a key that is taken for another's.
@@ -42,7 +42,7 @@ impl Serialize for Raw<'_> {
     }
 }
 
-impl Claim {
+impl KeyClaim {
     /// For a request that its key says all about.
     pub fn bare(key: &Text) -> Self {
         Self::new(&Text::default(), key, &())
@@ -96,7 +96,7 @@ impl<P> Edit<'_, P> {
     }
 
     /// For a key that is not known.
-    pub(in crate::rules) fn check_is_young(&self, claim: &Claim) -> Result<()> {
+    pub(in crate::rules) fn check_is_young(&self, claim: &KeyClaim) -> Result<()> {
         let (Some(made_at), now) = (claim.made_at, self.setting.now) else { return Ok(()) };
         // It would be forgotten while it still looks young.
         let kept_from = made_at.saturating_sub(self.most_ahead());
@@ -127,11 +127,11 @@ impl Edit<'_, part::Keys> {
         else {
             return Ok(false);
         };
-        Ok(self.earlier_use(&Claim::with_fingerprint(user, key, 0))?.is_some())
+        Ok(self.earlier_use(&KeyClaim::with_fingerprint(user, key, 0))?.is_some())
     }
 
     /// The seq that an earlier request with this key got.
-    pub(in crate::rules) fn earlier_answer(&mut self, claim: Option<&Claim>) -> Result<Option<Seq>> {
+    pub(in crate::rules) fn earlier_answer(&mut self, claim: Option<&KeyClaim>) -> Result<Option<Seq>> {
         match self.first_answer(claim)? {
             None => Ok(None),
             Some(FirstAnswer::Seq(seq)) => Ok(Some(seq)),
@@ -140,7 +140,7 @@ impl Edit<'_, part::Keys> {
         }
     }
 
-    pub(in crate::rules) fn first_answer(&mut self, claim: Option<&Claim>) -> Result<Option<FirstAnswer>> {
+    pub(in crate::rules) fn first_answer(&mut self, claim: Option<&KeyClaim>) -> Result<Option<FirstAnswer>> {
         let Some(claim) = claim else { return Ok(None) };
         match self.earlier_use(claim)? {
             Some(earlier) if earlier.fingerprint != claim.fingerprint => Err(Problem::refused(
@@ -155,7 +155,7 @@ impl Edit<'_, part::Keys> {
     }
 
     /// The next tenant may choose a key such as "order-17" again, but a random one can only be a late repeat.
-    fn check_is_no_former_key(&mut self, claim @ Claim { key, digest, .. }: &Claim) -> Result<()> {
+    fn check_is_no_former_key(&mut self, claim @ KeyClaim { key, digest, .. }: &KeyClaim) -> Result<()> {
         let is_random = || Uuid::try_parse(key).is_ok_and(|uuid| matches!(uuid.get_version_num(), 4 | 7));
         if self.header.cold.life.deletion.is_some() && is_random() {
             let periods = self.periods_to_read(claim)?;
@@ -170,7 +170,7 @@ impl Edit<'_, part::Keys> {
 
     pub(in crate::rules) fn earlier_use(
         &mut self,
-        claim @ Claim { user, key, digest, .. }: &Claim,
+        claim @ KeyClaim { user, key, digest, .. }: &KeyClaim,
     ) -> Result<Option<KeyUse>> {
         let periods = self.periods_to_read(claim)?;
         let mut rows =
@@ -183,7 +183,7 @@ impl Edit<'_, part::Keys> {
         Ok(stamped.map(|(_, earlier)| earlier))
     }
 
-    fn periods_to_read(&mut self, claim: &Claim) -> Result<Periods> {
+    fn periods_to_read(&mut self, claim: &KeyClaim) -> Result<Periods> {
         let mut periods = self.expiry().periods()?;
         self.gathered.known_keys_mut().narrow(
             (self.stored.space, self.before),
@@ -196,14 +196,14 @@ impl Edit<'_, part::Keys> {
 
     pub(in crate::rules) fn remember_answer(
         &mut self,
-        claim: Option<Claim>,
+        claim: Option<KeyClaim>,
         answer: std::result::Result<Seq, String>,
     ) {
         self.keep_first_answer(claim, answer.map_or_else(FirstAnswer::Mismatch, FirstAnswer::Seq));
     }
 
-    pub(in crate::rules) fn keep_first_answer(&mut self, claim: Option<Claim>, answer: FirstAnswer) {
-        let Some(Claim { digest, fingerprint, made_at, .. }) = claim else { return };
+    pub(in crate::rules) fn keep_first_answer(&mut self, claim: Option<KeyClaim>, answer: FirstAnswer) {
+        let Some(KeyClaim { digest, fingerprint, made_at, .. }) = claim else { return };
         // The key of a client whose clock is ahead looks young for longer, and is kept for longer.
         let ahead = made_at.map_or(0, |made_at| made_at.saturating_sub(self.setting.now.earliest()));
         let (ahead, age) = (ahead.min(self.most_ahead()), self.setting.age);

@@ -4,7 +4,7 @@ use tidewell_model::event::{EventId, EventStatus, Source};
 use tidewell_model::program::check_open_to_clients;
 use tidewell_model::{ApiError, Cause, ErrorCode, Json, Leadership, Name, Text, mark};
 
-use super::idempotency::Claim;
+use super::idempotency::KeyClaim;
 use crate::format::rows::{FirstAnswer, STAMPED_KEYS};
 use crate::part;
 use crate::problem::{Problem, Result};
@@ -25,7 +25,7 @@ impl Edit<'_, part::Posts> {
         &mut self,
         Post { program, stream, payload, user, key, cause }: Post,
     ) -> Result<std::result::Result<EventStatus, ApiError>> {
-        let claim = key.as_ref().map(|key| Claim::of_post(&user, key, &program, &stream, &payload));
+        let claim = key.as_ref().map(|key| KeyClaim::of_post(&user, key, &program, &stream, &payload));
         if let Some(first) = self.keys().first_answer(claim.as_ref())? {
             mark!("a post is repeated under its key");
             let (seq, leadership) = match first {

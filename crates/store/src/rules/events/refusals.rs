@@ -4,7 +4,7 @@
 
 use tidewell_model::{ApiError, ErrorCode};
 
-use super::idempotency::Claim;
+use super::idempotency::KeyClaim;
 use crate::format::rows::FirstAnswer;
 use crate::part;
 use crate::rules::Edit;
@@ -26,7 +26,7 @@ pub(in crate::rules) fn kept_refusal(text: &str) -> ApiError {
 impl Edit<'_, part::Keys> {
     /// An edit of its own, since the one that was refused may have begun to write. Without room for it, it fails as
     /// any write to a full space does, which leaves the key open.
-    pub fn keep_refusal(&mut self, claim: Claim, error: ApiError) -> ApiError {
+    pub fn keep_refusal(&mut self, claim: KeyClaim, error: ApiError) -> ApiError {
         let label = LABELS.iter().find(|(code, _)| *code == error.code && !error.leaves_key_open());
         let Some((_, label)) = label else { return error };
         self.keep_first_answer(Some(claim), FirstAnswer::Mismatch(format!("{label}{}", error.message)));

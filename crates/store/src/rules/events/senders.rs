@@ -26,11 +26,11 @@ pub(super) struct EffectTally {
     /// What the outbox would hold if nothing had left it since.
     total: u64,
     old_at: Millis,
-    next: Count,
+    next: SenderCount,
 }
 
 #[derive(Debug, Default)]
-struct Count {
+struct SenderCount {
     senders: Senders,
     last_target: Option<Name>,
     last_request: Option<RequestKey>,
@@ -82,7 +82,7 @@ impl EffectTally {
 impl Reader<'_> {
     /// The answer to a [`tidewell_model::load::Load::Senders`]. What cannot be read is left out.
     pub fn senders(self, header: &Header) -> Vec<(Name, u64)> {
-        let [mut letters, mut requests, mut timers]: [Count; 3] = Default::default();
+        let [mut letters, mut requests, mut timers]: [SenderCount; 3] = Default::default();
         _ = (0..BATCHES_FOR_A_HOLDER).any(|_| letters.add_letters(self, header.outbox_rows));
         _ = (0..BATCHES_FOR_A_HOLDER).any(|_| requests.add_requests(self));
         timers.add_timers(self);
@@ -101,7 +101,7 @@ impl Reader<'_> {
     }
 }
 
-impl Count {
+impl SenderCount {
     fn add_timers(&mut self, stored: Reader<'_>) {
         let mut runs = Vec::<(Vec<u8>, u64)>::new();
         _ = stored.scan(&TIMER_KEYS, &Span::all(), |key, _| {

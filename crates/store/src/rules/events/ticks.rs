@@ -8,7 +8,7 @@ use tidewell_model::limits::UPGRADED_SCHEDULES;
 use tidewell_model::schedule::Schedule;
 use tidewell_model::{Doubt, ErrorCode, Json, Millis, Name, Seq, UnixMs, mark};
 
-use crate::format::rows::{TICK_KEYS, TICKS, Tick, TickKey};
+use crate::format::rows::{NextTick, TICK_KEYS, TICKS, TickKey};
 use crate::format::{Span, name_in, number_in, pair_in};
 use crate::part;
 use crate::problem::{Problem, Result, absent_if_malformed};
@@ -85,7 +85,7 @@ impl Edit<'_, part::Schedules> {
     }
 
     /// If the clocks have gone back behind this, whatever replaces the schedule waits as that would have.
-    fn ticked_until(&self, look_at: UnixMs, next: &Tick) -> UnixMs {
+    fn ticked_until(&self, look_at: UnixMs, next: &NextTick) -> UnixMs {
         let ticked_at = self.header.cold.schedule.ticked_at;
         // That tick was another schedule's, from before the clocks went back.
         if next.last_event.is_none() && next.due <= ticked_at {
@@ -123,7 +123,7 @@ impl Edit<'_, part::Schedules> {
         let due = overdue.map_or_else(|| schedule.next_after(now), Ok);
         let due = due.map_err(|why| Problem::refused(ErrorCode::BadRequest, why))?;
         *self.header.last_schedule_mut() += 1;
-        let tick = Tick { program: program.clone(), schedule: schedule.clone(), due, last_event };
+        let tick = NextTick { program: program.clone(), schedule: schedule.clone(), due, last_event };
         self.put_tick(due, self.header.cold.schedule.last_schedule, &tick);
         Ok(())
     }
@@ -139,12 +139,12 @@ impl Edit<'_, part::Schedules> {
         if ticked_at.saturating_sub(Doubt::TOLERANCE) <= now.doubt.ceiling(now.wall) { ticked_at } else { 0 }
     }
 
-    fn next_tick_of(&mut self, name: &(Name, Name)) -> Result<Option<((UnixMs, u64), Tick)>> {
+    fn next_tick_of(&mut self, name: &(Name, Name)) -> Result<Option<((UnixMs, u64), NextTick)>> {
         let Some(TickKey(key)) = absent_if_malformed(self.get(&TICK_KEYS, name))? else { return Ok(None) };
         Ok(absent_if_malformed(self.get(&TICKS, &key))?.map(|tick| (key, tick)))
     }
 
-    fn put_tick(&mut self, look_at: UnixMs, number: u64, tick: &Tick) {
+    fn put_tick(&mut self, look_at: UnixMs, number: u64, tick: &NextTick) {
         let (key, next) = ((look_at, number), self.header.next_tick_mut());
         *next = Some(next.map_or(look_at, |next| next.min(look_at)));
         self.put(&TICKS, &key, tick);
@@ -193,7 +193,7 @@ impl Edit<'_, part::Schedules> {
         Ok(())
     }
 
-    fn look_at_tick(&mut self, now: UnixMs, number: u64, mut tick: Tick) -> Result<()> {
+    fn look_at_tick(&mut self, now: UnixMs, number: u64, mut tick: NextTick) -> Result<()> {
         let look_at = if tick.due > now {
             // An earlier release has armed it while clocks disagreed, and maybe far too late.
             let ticked_at = tick.last_event.map_or(0, |_| self.header.cold.schedule.ticked_at);
@@ -223,7 +223,7 @@ impl Edit<'_, part::Schedules> {
         Ok(())
     }
 
-    fn tick_must_wait(&mut self, tick: &Tick) -> Result<bool> {
+    fn tick_must_wait(&mut self, tick: &NextTick) -> Result<bool> {
         if !self.quota().has_room_for(Growth::New)? || self.quota().is_over_share(&tick.program)? {
             return Ok(true);
         }

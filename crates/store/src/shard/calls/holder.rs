@@ -15,7 +15,6 @@ use crate::format::{Reader, SpacePrefix};
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 use crate::serve::NearSnapshot;
-use crate::shard::residents::Resident;
 
 impl Shard {
     /// For a run on this lane, from `view`, which has the pending writes. Injected faults, damage and former holders
@@ -34,7 +33,7 @@ impl Shard {
     }
 
     fn readable_at(&self, at: Standpoint<'_>) -> Option<&SpacePrefix> {
-        let Resident { header, prefix, .. } = self.residents.get(at.space)?;
+        let (header, prefix) = self.spaces.get(at.space)?;
         let is_current = header.is_leased_at(at.epoch) && header.seq == at.seq;
         (is_current && !header.cold.setup.has_faults && !header.is_off_limits()).then_some(prefix)
     }
@@ -42,7 +41,7 @@ impl Shard {
     /// The answer is held, so a leader that has been replaced cannot end a lease of its successor.
     pub(super) fn turn_away_former_holder(&mut self, call: &mut Call<'_, '_>, seen: Seq) -> Answer {
         mark!("a holder's lease is from another leadership");
-        let inherited = self.intake.inherited.get(call.space).copied().unwrap_or(0);
+        let inherited = self.spaces.intake().inherited.get(call.space).copied().unwrap_or(0);
         if seen > inherited || self.header(call.context, call.space).is_ok_and(|it| it.has_leapt_over(seen)) {
             let evidence = format!("an executor has seen seq {seen}, which it never had");
             self.edit(call.context, call.space, |edit| {
@@ -119,24 +118,14 @@ impl Shard {
             mark!("a wave comes from a former holder");
             return Ok(Some(Response::Superseded));
         };
-        if verdict.is_some() {
-            self.turns.set_allowance(call.space, wave.index_lag.as_ref(), call.context.now.mono);
-        }
-        if verdict == Some(Verdict::Committed) && !wave.keeps_turn {
-            self.turns.use_up(call.space, wave.seen, call.asker.id, call.context.now.mono);
-        }
-        self.let_allowed_through(call.context, call.space);
-        self.move_line_after(call.context, call.space, wave, verdict);
-        if verdict == Some(Verdict::Committed) {
-            self.keep_pace_with(call.context, call.space, wave);
-        }
+        self.end_waits_for(call.context, (call.space, call.asker.id), wave, verdict);
         match verdict {
             Some(Verdict::Committed | Verdict::Conflict) if wave.takes_turn => {
                 self.take_turn(call, wave.epoch)
             }
             // A late copy must not begin a turn that no wave would end.
             None if wave.takes_turn => {
-                Ok(Some(self.turns.seq_of(call.space).map_or(Response::Done, Response::Turn)))
+                Ok(Some(self.waiting.turns.seq_of(call.space).map_or(Response::Done, Response::Turn)))
             }
             _ => Ok(Some(Response::Done)),
         }
@@ -147,8 +136,8 @@ impl Shard {
         if !header.is_leased_at(epoch) {
             return Ok(Some(Response::Superseded));
         }
-        self.totals.counters.turns_taken += u64::from(!self.turns.is_taken(call.space));
-        Ok(Some(Response::Turn(self.turns.take(
+        self.counters.turns_taken += u64::from(!self.waiting.turns.is_taken(call.space));
+        Ok(Some(Response::Turn(self.waiting.turns.take(
             call.space,
             header.seq,
             call.asker.id,

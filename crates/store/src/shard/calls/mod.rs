@@ -13,7 +13,7 @@ use super::{Shard, report};
 use crate::context::Asker;
 use crate::format::encoded_size;
 use crate::problem::{Problem, Result};
-use crate::rules::{Claim, Edit, Post};
+use crate::rules::{Edit, KeyClaim, Post};
 use crate::serve::{FOUND_BY_LEADER, involves_derived_values};
 use crate::{Action, Context, Output};
 
@@ -53,7 +53,7 @@ impl Shard {
             .and_then(|()| self.check_tenancy(context, space, &request, issued))
             .and_then(|()| self.answer(&mut Call { context, asker, space }, request));
         if matches!(&answer, Err(Problem::Refused(error)) if error.code == ErrorCode::Overloaded) {
-            self.totals.counters.overload_refusals += 1;
+            self.counters.overload_refusals += 1;
         }
         let answer = answer.map_err(|problem| match problem {
             Problem::Refused(error) if error.is_kept && self.version >= tidewell_model::version::SIXTH => {
@@ -71,7 +71,7 @@ impl Shard {
         if let Some((_, seen)) = request.lease().filter(|(epoch, _)| epoch.leadership != self.leadership) {
             return self.turn_away_former_holder(call, seen);
         }
-        if self.restores.has_closed(call.space) && request.lease().is_some() {
+        if self.life.restores().has_closed(call.space) && request.lease().is_some() {
             return Ok(Some(Response::Superseded));
         }
         if let Some(reason) = self.reason_to_wait(call.context, call.space, &request)? {
@@ -82,7 +82,7 @@ impl Shard {
         }
         match request {
             Request::Commit(commit) => {
-                self.turns.charge(call.space, &commit);
+                self.waiting.turns.charge(call.space, &commit);
                 let (before, mut bears) = (self.header(call.context, call.space)?.seq, false);
                 let fires = !commit.skips_triggers;
                 let seq = self.write_under_key(call, |edit, claim| {
@@ -140,7 +140,9 @@ impl Shard {
                     edit.values().refresh_figures()?;
                     edit.quota().has_outgrown_its_count()
                 })?;
-                if needs_a_count && self.counts.keep_waiting(call.space, call.asker, call.context.now.mono) {
+                if needs_a_count
+                    && self.quota.counts.keep_waiting(call.space, call.asker, call.context.now.mono)
+                {
                     return Ok(None);
                 }
                 self.pass_to_reader(call, request)
@@ -198,7 +200,7 @@ impl Shard {
             Request::TakeTurn { epoch } => self.take_turn(call, epoch),
             Request::ProlongTurn { epoch, seq } => {
                 if self.header(call.context, call.space)?.is_leased_at(epoch) {
-                    self.turns.prolong(call.space, seq, call.context.now.mono);
+                    self.waiting.turns.prolong(call.space, seq, call.context.now.mono);
                 }
                 Ok(Some(Response::Done))
             }
@@ -232,7 +234,7 @@ impl Shard {
     fn write_under_key<T>(
         &mut self,
         call: &mut Call<'_, '_>,
-        rule: impl FnOnce(&mut Edit<'_>, &mut Option<Claim>) -> Result<std::result::Result<T, ApiError>>,
+        rule: impl FnOnce(&mut Edit<'_>, &mut Option<KeyClaim>) -> Result<std::result::Result<T, ApiError>>,
     ) -> Result<T> {
         let mut claim = None;
         match (self.edit(call.context, call.space, |edit| rule(edit, &mut claim)), claim) {
@@ -256,8 +258,7 @@ impl Shard {
             return Ok(Some(Response::Event(status)));
         }
         let deadline = call.context.now.mono.saturating_add(wait);
-        let open = self.residents.get_mut(call.space).and_then(|resident| resident.open.as_mut());
-        if !open.is_some_and(|open| open.wait(status.seq, call.asker, deadline)) {
+        if !self.spaces.wait_within_edit(call.space, status.seq, call.asker, deadline) {
             self.waiters.add(call.space, call.asker, status, deadline);
         }
         Ok(None)
@@ -355,7 +356,7 @@ impl Shard {
 
     pub(super) fn clear_faults(&mut self, context: &mut Context<'_>, asker: Asker, asked: SpaceHash) {
         let cleared: std::result::Result<(), Refusal> =
-            self.with_faults.clone().iter().try_for_each(|space| {
+            self.overview.with_faults().clone().iter().try_for_each(|space| {
                 let cleared = self.edit(context, space, |edit| {
                     edit.commits().clear_faults();
                     Ok(())

@@ -201,7 +201,7 @@ impl Shard {
                 let last = rows.last().map_or(0, |row| row.place.number).max(flow.delivered);
                 let numbers = std::mem::replace(&mut flow.delivered, last) + 1..last + 1;
                 flow.mark = None;
-                self.totals.counters.effects_delivered += numbers.end - numbers.start;
+                self.counters.effects_delivered += numbers.end - numbers.start;
                 self.drain.trims.add(&pair.0, (pair.1.clone(), numbers), now);
                 self.drain.land(pair, false, None);
             }
@@ -234,7 +234,7 @@ impl Shard {
         let brings_no_work = |row: &&OutboxRow| matches!(row.parcel, Parcel::Farewell(_) | Parcel::Inquiry);
         let notices = rows.iter().take_while(brings_no_work).count();
         // A restore may stay interrupted for days, and another space's deletion must not wait for that.
-        let mark = if notices > 0 && self.restores.is_putting_back(&target) {
+        let mark = if notices > 0 && self.life.restores().is_putting_back(&target) {
             rows.truncate(notices);
             let taken =
                 self.edit_in_any_state(context, &target, |edit| edit.inbox().deliver(&source, after, rows));

@@ -15,7 +15,7 @@ use crate::shard::agenda::Agenda;
 const TARGETS_PER_ROUND: usize = 128;
 
 #[derive(Debug, Default)]
-struct Listing {
+struct TargetSearch {
     /// The last target that has been found.
     after: Option<Name>,
     /// A target before that may have been forgotten since.
@@ -24,7 +24,7 @@ struct Listing {
 
 #[derive(Debug, Default)]
 pub struct Unlisted {
-    spaces: HashMap<Name, Listing>,
+    spaces: HashMap<Name, TargetSearch>,
     /// By the monotonic clock.
     agenda: Agenda,
 }
@@ -34,7 +34,7 @@ impl Unlisted {
         match self.spaces.entry(space.clone()) {
             Entry::Occupied(mut entry) => entry.get_mut().must_repeat = entry.get().after.is_some(),
             Entry::Vacant(entry) => {
-                entry.insert(Listing::default());
+                entry.insert(TargetSearch::default());
                 self.agenda.set(space, Some(due));
             }
         }

@@ -1,0 +1,42 @@
+//! Finding the effects that a restore has lost.
+//!
+//! A target whose snapshot is older than its source's lacks effects that the source has deleted. The next row between
+//! the two shows that, but there may never be one. So in each era, every space that has sent effects sends one more row.
+
+use tidewell_model::Name;
+use tidewell_model::era::Era;
+
+use crate::Context;
+use crate::shard::Shard;
+
+/// Each step may wake a space and its targets, so they are few.
+const STEPS_PER_TICK: usize = 2;
+
+#[derive(Debug)]
+pub(in crate::shard) struct Inquiry {
+    pub space: Name,
+    /// The last in which the space has asked all its targets.
+    pub era: Era,
+    /// The last target that this leader has looked at.
+    pub after: Option<Name>,
+}
+
+impl Shard {
+    /// The next leader repeats what fails.
+    pub(in crate::shard) fn inquire(&mut self, context: &mut Context<'_>) {
+        let era = Era::of(context.route.generation);
+        for _ in 0..STEPS_PER_TICK {
+            let Some(inquiry) = std::iter::from_fn(|| self.chores.inquiries.pop()).find(|it| it.era != era)
+            else {
+                return self.chores.inquiries.shrink_to_fit();
+            };
+            self.trim(context, &inquiry.space);
+            let after = self.chore(context, &inquiry.space, |edit| {
+                edit.needing_no_room().life().inquire(inquiry.after.as_ref())
+            });
+            self.chores
+                .inquiries
+                .extend(after.flatten().map(|after| Inquiry { after: Some(after), ..inquiry }));
+        }
+    }
+}

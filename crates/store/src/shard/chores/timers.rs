@@ -1,0 +1,53 @@
+//! Fires the timers and ticks that are due, in the lane's spare time.
+
+use tidewell_model::{Millis, Name, Now, mark};
+
+use super::RETRY_AFTER;
+use crate::Context;
+use crate::problem::Result;
+use crate::rules::Edit;
+use crate::shard::Shard;
+
+const TIMERS_AT_ONCE: usize = 1_000;
+
+impl Shard {
+    /// For how long the first of the spaces with due timers has waited for its turn.
+    pub fn timer_wait(&self, now: Now) -> Millis {
+        self.chores.timers.iter().next().map_or(0, |(due, _)| now.wall.saturating_sub(*due))
+    }
+
+    pub(super) fn fire_timers(&mut self, context: &mut Context<'_>) {
+        let Some(now) = context.now.stamp().map(|_| context.now.floor()) else { return };
+        // Each has one turn, since a second batch would have to wait behind a marker.
+        let mut unfinished = Vec::new();
+        while let Some(space) = self.chores.timers.first_due(now) {
+            let fired = self.in_spare_time(context, &space, |edit, budget| {
+                edit.schedules().fire_due(now, budget).map(|()| edit.header.cold.schedule.next_due())
+            });
+            let Some(fired) = fired else { break };
+            let next = fired.unwrap_or(Some(now + RETRY_AFTER));
+            self.chores.timers.set(&space, next.filter(|&next| next > now));
+            unfinished.extend(next.is_some_and(|next| next <= now).then_some(space));
+        }
+        // They go behind the others that are due.
+        unfinished.iter().for_each(|space| self.chores.timers.set(space, Some(now)));
+    }
+
+    /// Runs a rule that fires as many timers as its budget allows, unless admission has no time for any.
+    pub(super) fn in_spare_time<T>(
+        &mut self,
+        context: &mut Context<'_>,
+        space: &Name,
+        rule: impl FnOnce(&mut Edit<'_>, &mut usize) -> Result<T>,
+    ) -> Option<Option<T>> {
+        if !context.admission.has_spare_time() {
+            mark!("timers that are due wait for spare time");
+            return None;
+        }
+        let allowed = context.admission.timers_allowed(space).min(TIMERS_AT_ONCE);
+        let mut budget = allowed;
+        let result = self.bring_events(context, space, |edit| rule(edit.needing_no_room(), &mut budget));
+        context.admission.on_timers(space, allowed - budget);
+        Some(result)
+    }
+}
