@@ -151,8 +151,8 @@ pub const OLD_OUTCOMES: Aging<EventId, Conclusion, part::Outcomes> = Aging::new(
 
 /// Those in which the space has keys or outcomes.
 pub const PERIODS: Family<Period, (), part::Expiry> = Family::new(History, b'p', "period");
-/// Those of format 1, by the length of the user's name, that name, and the key.
-pub const STAMPED_KEYS: Family<(u16, (Text, Text)), (Millis, KeyUse), part::Keys> =
+/// Those of format 1.
+pub const STAMPED_KEYS: Family<StampedKey, (Millis, KeyUse), part::Keys> =
     Family::new(History, b'k', "idempotency key");
 /// By a digest of the hook and its delivery's key.
 pub const HOOK_KEYS: Family<[u8; 16], HookKey, part::Posts> = Family::new(History, b'h', "key of a webhook");
@@ -177,6 +177,9 @@ pub const LOG_LINES: u64 = 1_000;
 pub fn values_of(id: &str) -> &'static Family<DocId, Versioned, part::Values> {
     if id.starts_with('@') { &DERIVED } else { &DOCS }
 }
+
+/// The length of a user's name, that name, and an idempotency key.
+pub type StampedKey = (u16, (Text, Text));
 
 /// A trigger's program, the length of its prefix, and a derived value under that.
 pub type GapKey = (Name, (u16, DocId));
