@@ -42,9 +42,16 @@ no value if `FIRST` is imported: swc does what `tsc` does for one file, and a wh
 | The binary | swc's symbols take 2.6 MB of a debug build's 89. A release build was not measured. |
 | Our code | It is no shorter. But none of it resolves a name or works a value out any more. |
 
-**Stored programs** are compiled again, since the edition is now 4. During a rolling upgrade each node uses its own compiler, so a program that
-a35585d0 got wrong gives either answer until all nodes run this release. Waiting for `finalize` would have meant keeping the old passes.
-A bundle was lowered by the command before it was stored, and must be deployed again.
+**Stored programs** are compiled again, since the edition is now 4. A bundle was lowered by the command before it was stored, and must be deployed again.
 
-**Still open,** in bundles only, and at a35585d0 too: the first run of esbuild, which names the files, fails on a namespace's alias into
-another file's namespace of types. And a `const enum` that is made from an imported constant is not inlined.
+During a rolling upgrade a node of a35585d0 compiles again whatever does not end with its own stamp. So at first it threw this release's right output away,
+and ran its own wrong one under the new compiler's list of handlers. Now the stamp ends with the old one, and such a node runs what was stored. A program that the
+old release deployed gives its old answer on the old nodes until they are upgraded. Waiting for `finalize` would only have kept the wrong answer for longer.
+
+**Three faults of bundles** were mended later:
+
+| Fault | Cure |
+|---|---|
+| The first run of esbuild, which names the files, failed on a namespace's alias into another file's namespace of types. | A run that fails names the files too. If swc changes any of them, it is repeated. |
+| A `const enum` that is made from an imported constant is not inlined, and so could not be used above its declaration. | It is moved to the top of its file with the constants that it needs, if none of them calls anything. One inside a function or namespace stays. |
+| esbuild inlined a member that is later assigned to. | swc gets an enum that its own file assigns to. Giving it all enums would cover other files too, whose assignments are refused, but would break cycles of imports that work today. |

@@ -9,8 +9,11 @@ const [esbuild, entry, options, changes] = JSON.parse(readFileSync(0, "utf8"));
 const texts = new Map(Object.entries(changes.texts).map(([path, text]) => [resolve(path), text]));
 const scripts = new Set(changes.scripts.map((path) => resolve(path)));
 
+const loaded = [];
+
 function load({ path, with: attributes }) {
   if (attributes?.type) return;
+  loaded.push(path);
   if (texts.has(path)) return { contents: texts.get(path), loader: "default" };
   if (!scripts.has(path) || !/\.c?js$/.test(path)) return;
   // Latin-1 keeps every byte. The sandbox's engine knows this directive, and others pass over it.
@@ -63,6 +66,7 @@ createRequire(realpathSync(esbuild))("esbuild")
     (error) => {
       // esbuild has printed its own.
       if (!error.errors) console.error(error.message);
+      console.log(JSON.stringify(loaded));
       process.exitCode = 1;
     },
   );

@@ -5,7 +5,7 @@ use std::io::Seek;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail};
 use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -29,6 +29,14 @@ struct Input {
     #[serde(default)]
     with: BTreeMap<String, String>,
     format: Option<String>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("esbuild failed:\n{complaint}")]
+struct Failure {
+    complaint: String,
+    /// The files that it had read.
+    loaded: Vec<PathBuf>,
 }
 
 /// Where a bundle is to differ from the files on the disk.
@@ -85,17 +93,20 @@ impl Bundler {
     /// in files that have maps of their own.
     fn bundle(&self, options: &Value) -> Result<String> {
         let mut changes = Changes::default();
-        let bundle = self.run(options, &changes)?;
+        let first = self.run(options, &changes);
+        // esbuild takes a namespace's alias of another file's type for a value, and finds no such export.
+        let loaded =
+            first.as_ref().err().and_then(|it| it.downcast_ref::<Failure>()).map(|it| it.loaded.clone());
+        let texts = lowered(loaded.iter().flatten().map(PathBuf::as_path)).unwrap_or_default();
+        let bundle = if texts.is_empty() {
+            first
+        } else {
+            self.run(options, &Changes { texts, scripts: Vec::new() })
+        }?;
         let is_script =
             |name: &&str| name.ends_with("js") && bundle.inputs[*name].format.as_deref() != Some("esm");
         changes.scripts.extend(bundle.kept.iter().map(String::as_str).filter(is_script));
-        let is_typescript =
-            |path: &&Path| path.extension().is_some_and(|it| TYPESCRIPT.iter().any(|ts| it == *ts));
-        for path in bundle.inputs.keys().map(Path::new).filter(is_typescript).filter(|path| path.is_file()) {
-            let lowered = tidewell_sandbox::for_bundler(path, &input::text(path)?)
-                .map_err(|it| anyhow!("{}:{}:{}: {}", path.display(), it.line, it.column, it.message))?;
-            changes.texts.extend(lowered.map(|text| (path, text)));
-        }
+        changes.texts = lowered(bundle.inputs.keys().map(Path::new))?;
         let text =
             if changes == Changes::default() { bundle.text } else { self.run(options, &changes)?.text };
 
@@ -125,7 +136,10 @@ impl Bundler {
         let output = output.context("cannot run Node.js, which bundling needs")?;
         let complaint = String::from_utf8_lossy(&output.stderr);
         note_complaint(&complaint);
-        ensure!(output.status.success(), "esbuild failed:\n{}", complaint.trim());
+        if !output.status.success() {
+            let loaded = serde_json::from_slice(&output.stdout).unwrap_or_default();
+            bail!(Failure { complaint: complaint.trim().into(), loaded });
+        }
         let bundle: Bundle = serde_json::from_slice(&output.stdout)?;
         let own =
             Vec::from_iter(bundle.inputs.iter().filter_map(|(name, input)| Some((own_file(name)?, input))));
@@ -134,4 +148,17 @@ impl Bundler {
         texts.try_for_each(|(path, _)| input::require_utf_8(path))?;
         Ok(bundle)
     }
+}
+
+/// The texts of those among the files that have enums or namespaces, as the compiler gives them.
+fn lowered<'a>(files: impl Iterator<Item = &'a Path>) -> Result<BTreeMap<&'a Path, String>> {
+    let is_typescript =
+        |path: &&Path| path.extension().is_some_and(|it| TYPESCRIPT.iter().any(|ts| it == *ts));
+    let mut texts = BTreeMap::new();
+    for path in files.filter(is_typescript).filter(|path| path.is_file()) {
+        let lowered = tidewell_sandbox::for_bundler(path, &input::text(path)?)
+            .map_err(|it| anyhow!("{}:{}:{}: {}", path.display(), it.line, it.column, it.message))?;
+        texts.extend(lowered.map(|text| (path, text)));
+    }
+    Ok(texts)
 }

@@ -191,6 +191,56 @@ fn an_enum_is_worked_out_from_the_constants_of_other_files() {
 }
 
 #[test]
+fn a_const_enum_of_another_files_constants_can_be_used_above_its_declaration() {
+    let shell = shell_with_esbuild();
+    shell.write("first.ts", "export const FIRST = 100;");
+    let enums = "#!/usr/bin/env node\nimport { FIRST } from './first'; const early = [Step.B, Later.C];
+        const LOCAL: number = FIRST * 2; export const enum Step { A = LOCAL, B } const enum Later { C = Step.B + 1 }";
+    shell.write("p.ts", format!("{enums}\n{}", source("on: { go: () => [...early, LOCAL] }")));
+    shell.prints("deploy p.ts");
+    assert_eq!(shell.json("post p/go")["result"], json!([201, 202, 200]));
+}
+
+#[test]
+fn a_namespace_can_name_a_type_of_another_files_namespace() {
+    let shell = shell_with_esbuild();
+    shell.write("types.ts", "export namespace Other { export type T = number }");
+    let own =
+        "import { Other } from './types'; namespace Own { import T = Other.T; export const one: T = 1 }";
+    shell.write("p.ts", format!("{own}\n{}", source("on: { go: () => Own.one }")));
+    shell.prints("deploy p.ts");
+    assert_eq!(shell.json("post p/go")["result"], 1);
+    shell.write("p.ts", format!("import {{ gone }} from './types'; {own}\n{}", source("on: { go: gone }")));
+    assert_contains(stderr(&shell.run("deploy p.ts")), r#"for import "gone""#);
+}
+
+#[test]
+fn an_enums_member_that_its_file_assigns_to_has_the_new_value() {
+    let shell = shell_with_esbuild();
+    shell.write(
+        "kinds.ts",
+        "export enum A { One = 1 } export enum B { Two = 2 } (A as any).One = 5; (B.Two as any)++;",
+    );
+    shell.write(
+        "p.ts",
+        format!("import {{ A, B }} from './kinds';\n{}", source("on: { go: () => [A.One, B.Two] }")),
+    );
+    shell.prints("deploy p.ts");
+    assert_eq!(shell.json("post p/go")["result"], json!([5, 3]));
+}
+
+#[test]
+fn known_issue_a_bundle_cannot_assign_to_another_files_enum() {
+    let shell = shell_with_esbuild();
+    shell.write("kinds.ts", "export enum A { One = 1 }");
+    shell.write(
+        "p.ts",
+        format!("import {{ A }} from './kinds'; (A as any).One = 5;\n{}", source("on: { go: () => A.One }")),
+    );
+    assert_contains(stderr(&shell.run("deploy p.ts")), "Cannot assign to this expression");
+}
+
+#[test]
 fn an_empty_script_keeps_no_unused_module_in_a_bundle() {
     let shell = shell_with_esbuild();
     shell.write("package.json", r#"{ "sideEffects": false }"#);

@@ -14,10 +14,7 @@ fn compare(name: &str, now: String) {
     let [released, path] =
         [oldest, newest].map(|it| format!("{}/tests/pins/{name}-{it}.txt", env!("CARGO_MANIFEST_DIR")));
     let lines = BTreeSet::from_iter(now.lines());
-    // Each release compiles again what another has compiled, so a new version may have a new edition.
-    for line in
-        std::fs::read_to_string(&released).unwrap().lines().filter(|it| !it.starts_with("//# edition="))
-    {
+    for line in std::fs::read_to_string(&released).unwrap().lines() {
         assert!(lines.contains(line), "the release before needs this line of {released}: {line}");
     }
     if std::env::var_os("TIDEWELL_RECORD_FORMAT").is_some() {
@@ -46,6 +43,15 @@ fn the_wire_has_not_changed() {
         frame
     });
     compare("wire", lines + tidewell_sandbox::EDITION);
+}
+
+#[test]
+fn the_release_before_takes_what_this_one_compiles_for_its_own() {
+    let oldest = Versions::OF_THIS_RELEASE.oldest;
+    let pins =
+        std::fs::read_to_string(format!("{}/tests/pins/wire-{oldest}.txt", env!("CARGO_MANIFEST_DIR")))
+            .unwrap();
+    assert!(tidewell_sandbox::EDITION.ends_with(&pins[pins.find("//# edition=").unwrap()..]));
 }
 
 #[test]

@@ -25,8 +25,13 @@ use super::strip::error_at;
 /// The place of a `debugger` that ends what becomes of each statement.
 const END: Span = Span { lo: BytePos(0), hi: BytePos(1) };
 
-/// `chosen` are the places of statements at the top level, in order.
-pub fn lower<'a>(source: &'a str, chosen: &[Range], reader: Reader) -> Result<Spliced<'a>, CompileError> {
+/// `chosen` are the places of statements at the top level, in order. The `early` ones among them are moved to the top.
+pub fn lower<'a>(
+    source: &'a str,
+    chosen: &[Range],
+    early: &[Range],
+    reader: Reader,
+) -> Result<Spliced<'a>, CompileError> {
     let (files, comments) = (Lrc::new(SourceMap::default()), SingleThreadedComments::default());
     let file = files.new_source_file(FileName::Anon.into(), source.to_owned());
     // swc counts from behind a byte-order mark.
@@ -65,11 +70,21 @@ pub fn lower<'a>(source: &'a str, chosen: &[Range], reader: Reader) -> Result<Sp
         let places = places.map(|(from, to)| ((to.line, to.col), offset(*from)));
         spliced.add(&String::from_utf8(text).expect("swc prints UTF-8"), places);
     };
+    // Only a `#!` line has to stay first.
+    let top = if source.starts_with("#!") { source.find('\n').unwrap_or(0) as u32 } else { 0 };
     let (mut spliced, mut copied) = (Spliced::new(source), 0);
-    for (owner, items) in owners.into_iter().zip(results.by_ref()) {
-        let Some(place) = owner.map(|at| chosen[at]) else { continue };
-        spliced.copy(copied.min(place.start)..place.start);
+    let parts = owners.into_iter().zip(results.by_ref());
+    let parts = Vec::from_iter(parts.filter_map(|(owner, items)| Some((chosen[owner?], items))));
+    for (_, items) in parts.iter().filter(|(place, _)| early.contains(place)) {
+        spliced.copy(copied..top);
+        copied = top;
         print(&mut spliced, items);
+    }
+    for (place, items) in parts {
+        spliced.copy(copied.min(place.start)..place.start);
+        if !early.contains(&place) {
+            print(&mut spliced, items);
+        }
         copied = place.end;
     }
     spliced.copy(copied..source.len() as u32);

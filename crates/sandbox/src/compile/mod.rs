@@ -2,6 +2,7 @@
 
 mod clock_reads;
 mod dead_zones;
+mod early_enums;
 mod hooks;
 mod imported_values;
 mod language;

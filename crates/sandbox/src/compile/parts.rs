@@ -10,6 +10,7 @@ use oxc::parser::Parser;
 use oxc::span::SourceType;
 
 use super::CompileError;
+use super::early_enums::early_enums;
 use super::lowering::lower;
 use super::selection::{Reader, select};
 use super::strip::first_error;
@@ -35,12 +36,16 @@ fn lowered(path: &Path, source: &str) -> Result<Option<String>, CompileError> {
     let (arena, language) = (Allocator::default(), SourceType::from_path(path).unwrap_or(SourceType::ts()));
     let parsed = Parser::new(&arena, source, language).parse();
     let reader = Reader::Bundler { has_jsx: language.is_jsx() };
-    let chosen = select(&parsed.program, reader);
+    let mut chosen = select(&parsed.program, reader);
     if chosen.is_empty() {
         return Ok(None);
     }
     first_error(source, &parsed.diagnostics)?;
+    let early = early_enums(&parsed.program, &chosen);
+    chosen.extend(&early);
+    chosen.sort();
+    chosen.dedup();
     let name = path.file_name().unwrap_or_default().to_string_lossy();
-    let (text, map) = lower(source, &chosen, reader)?.finish(&name);
+    let (text, map) = lower(source, &chosen, &early, reader)?.finish(&name);
     Ok(Some(format!("{text}//# sourceMappingURL={}\n", map.to_data_url())))
 }

@@ -25,7 +25,8 @@ const PAUSE_WITHOUT_A_WORKER: Duration = Duration::from_millis(200);
 
 /// Ends the JavaScript that this release makes. No source can cause it, since comments are not printed.
 /// Output with another meaning needs another number: see `docs/storage-format.md`.
-pub const STAMP: &str = "//# edition=4\n";
+/// It ends with the stamp of the release before, whose nodes then run this output during an upgrade, and not their own.
+pub const STAMP: &str = "//# edition=4\n//# edition=3\n";
 
 #[derive(Default)]
 pub struct Renewals {

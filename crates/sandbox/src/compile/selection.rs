@@ -4,8 +4,8 @@ use std::collections::HashSet;
 
 use oxc::ast::AstKind;
 use oxc::ast::ast::{
-    Declaration, ExportDefaultDeclarationKind, Program, Statement, TSExternalModuleDeclaration,
-    TSGlobalDeclaration, TSNamespaceDeclaration, TSNamespaceDeclarationBody,
+    Declaration, ExportDefaultDeclarationKind, Program, SimpleAssignmentTarget, Statement,
+    TSExternalModuleDeclaration, TSGlobalDeclaration, TSNamespaceDeclaration, TSNamespaceDeclarationBody,
 };
 use oxc::ast_visit::{Visit, walk};
 use oxc::span::{GetSpan, Span};
@@ -27,8 +27,10 @@ pub fn select(program: &Program<'_>, reader: Reader) -> Vec<Span> {
         search.visit_statement(statement);
         (statement, search)
     }));
+    let assigned = HashSet::<_>::from_iter(searches.iter().flat_map(|(_, search)| &search.assigned));
     let has_found = |it: &Search<'_>| {
-        it.has_found || if reader == Reader::Compiler { it.has_enum } else { it.has_dotted_name }
+        let bundler_errs = it.has_dotted_name || it.enums.iter().any(|name| assigned.contains(name));
+        it.has_found || if reader == Reader::Compiler { !it.enums.is_empty() } else { bundler_errs }
     };
     let names_of = |counts: fn(&Search<'_>) -> bool| -> HashSet<_> {
         let found = searches.iter().filter(|(_, search)| has_found(search) && counts(search));
@@ -80,7 +82,7 @@ fn name_of<'a>(statement: &Statement<'a>) -> Option<&'a str> {
     }
 }
 
-fn declaration<'s, 'a>(statement: &'s Statement<'a>) -> Option<&'s Declaration<'a>> {
+pub fn declaration<'s, 'a>(statement: &'s Statement<'a>) -> Option<&'s Declaration<'a>> {
     match statement {
         Statement::ExportDeclaration(it) => Some(&it.declaration),
         other => other.as_declaration(),
@@ -91,7 +93,9 @@ fn declaration<'s, 'a>(statement: &'s Statement<'a>) -> Option<&'s Declaration<'
 struct Search<'a> {
     /// A namespace of values, or an enum that is computed.
     has_found: bool,
-    has_enum: bool,
+    enums: Vec<&'a str>,
+    /// The objects whose members it assigns to. The bundler would still inline an enum's first value.
+    assigned: Vec<&'a str>,
     has_const_enum: bool,
     /// The bundler makes an object of `namespace A.B`, even if that has only types.
     has_dotted_name: bool,
@@ -107,7 +111,7 @@ impl<'a> Visit<'a> for Search<'a> {
         match node {
             AstKind::TSEnumDeclaration(it) => {
                 self.depth += 1;
-                self.has_enum = true;
+                self.enums.push(it.id.name.as_str());
                 self.has_const_enum |= it.r#const;
             }
             AstKind::IdentifierReference(it) => {
@@ -130,6 +134,13 @@ impl<'a> Visit<'a> for Search<'a> {
 
     fn leave_node(&mut self, node: AstKind<'a>) {
         self.depth -= usize::from(matches!(node, AstKind::TSEnumDeclaration(_)));
+    }
+
+    fn visit_simple_assignment_target(&mut self, it: &SimpleAssignmentTarget<'a>) {
+        let cast = it.get_expression().and_then(|it| it.get_inner_expression().as_member_expression());
+        let object = it.as_member_expression().or(cast).and_then(|it| it.object().get_identifier_reference());
+        self.assigned.extend(object.map(|it| it.name.as_str()));
+        walk::walk_simple_assignment_target(self, it);
     }
 
     fn visit_ts_namespace_declaration(&mut self, it: &TSNamespaceDeclaration<'a>) {
