@@ -1,6 +1,6 @@
 //! The changes to the engine's source: those of `corrections/` and `short_cuts.rs`, and the hooks of `guest/names.h`.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 
 use crate::{corrections, short_cuts};
 
@@ -80,6 +80,24 @@ pub fn apply(source: String) -> Result<String> {
         let zero = from + distance + " = ".len();
         source.replace_range(zero..=zero, start);
     }
+    short_cuts::REPLACED.iter().try_fold(source, |source, name| set_aside(source, name))
+}
+
+/// Gives a function's definition the prefix `engine_`, and leaves a declaration under its own name.
+fn set_aside(mut source: String, name: &str) -> Result<String> {
+    let head = format!("{name}(");
+    let definitions = source.match_indices(&head).filter_map(|(at, _)| {
+        let (start, end) = (source[..at].rfind('\n')? + 1, at + source[at..].find(['{', ';'])?);
+        let is_whole_name =
+            source[..at].ends_with([' ', '*']) && source[start..].starts_with(char::is_alphabetic);
+        (is_whole_name && source[end..].starts_with('{')).then_some((start, at, end))
+    });
+    let [(start, at, end)] = Vec::from_iter(definitions)[..] else {
+        bail!("the engine does not define {name} once")
+    };
+    let kind = source[start..at].replace("static ", "").replace("inline ", "");
+    let heads = format!("{};\nstatic __attribute__((noinline, unused)) {kind}engine_", &source[start..end]);
+    source.replace_range(start..at, &heads);
     Ok(source)
 }
 

@@ -1,6 +1,35 @@
 //! The changes to the engine's source that are for speed alone, each as its text and what replaces it.
 //! journal/computing.md has what they gain.
 
+/// Each of these gets the prefix `engine_`, and a file in `guest/fast/` defines the name anew.
+pub const REPLACED: &[&str] = &[
+    "js_malloc_rt",
+    "js_calloc_rt",
+    "js_realloc_rt",
+    "js_free_rt",
+    "js_free_value_rt",
+    "js_new_shape",
+    "add_property",
+    "JS_NewObject",
+    "JS_NewArray",
+    "JS_NewArrayFrom",
+    "js_closure",
+    "JS_HasProperty",
+    "JS_ValueToAtom",
+    "JS_DefinePropertyValueValue",
+    "js_get_length64",
+    "JS_ArraySpeciesCreate",
+    "js_for_of_next",
+    "js_new_string8_len",
+    "js_string_concat",
+    "js_compile_regexp",
+    "js_regexp_get_flags",
+    "js_regexp_test",
+    "js_regexp_exec",
+    "js_regexp_Symbol_replace",
+    "js_regexp_Symbol_split",
+];
+
 pub const ENGINE: &[(&str, &str)] = &[
     // WebAssembly has no computed goto, and the compiler's stand-in for one takes a second table.
     ("#define DIRECT_DISPATCH  1", "#define DIRECT_DISPATCH  0"),
@@ -12,7 +41,7 @@ pub const ENGINE: &[(&str, &str)] = &[
     (
         "ret_val = JS_CallInternal(ctx, call_argv[-1], call_argv[-2],\n",
         "if (JS_IsObject(call_argv[-1]) && JS_VALUE_GET_OBJ(call_argv[-1])->class_id == JS_CLASS_C_FUNCTION)
-            ret_val = call_built_in(call_argc, call_argv);
+            ret_val = call_built_in(call_argv[-1], call_argv[-2], call_argc, call_argv);
         else $0",
     ),
     // With a second way into the interpreter's loop, WebAssembly needs another loop and another dispatch around it.
@@ -72,29 +101,33 @@ pub const ENGINE: &[(&str, &str)] = &[
     // These are for guest/layout.h.
     ("static inline bool __JS_AtomIsConst(JSAtom v)\n{", "static int32_t first_counted_atom = JS_ATOM_END;\n$0"),
     ("return (int32_t)v < JS_ATOM_END;", "return (int32_t)v < first_counted_atom;"),
+    // The rest are for guest/fast/.
+    ("rt = mf->js_calloc(opaque, 1, sizeof(JSRuntime));", "rt = &only_runtime;"),
+    ("ms.malloc_size += rt->mf.js_malloc_usable_size(rt) + MALLOC_OVERHEAD;", ""),
     (
-        "static void *js_arena_malloc(JSRuntime *rt, size_t size)",
-        "static inline void *take_from_nursery(int, size_t);
-        static inline bool return_to_nursery(JSMallocBlockHeader *);
-        $0",
-    ),
-    (
-        "head = &rt->arena_state.free_arena_list[block_size_idx];",
-        "void *young = take_from_nursery(block_size_idx, block_size); if (young) return young; $0",
-    ),
-    ("if (unlikely(b->u.block_idx == JS_ARENA_FREE_NIL)) {", "if (return_to_nursery(b)) return; $0"),
-    // The rest call guest/short_cuts.h and guest/json.h.
-    (
-        "static JSValue js_new_string_char(JSContext *ctx, uint16_t c)\n{",
-        "static void keep_shape(JSShape *);
+        "static void js_arena_init(JSRuntime *rt)",
+        "static JSRuntime only_runtime;
         static int define_field(JSContext *, JSValueConst, JSAtom, JSValue, int);
-        static JSValue character(JSContext *, uint8_t), iso_date(JSContext *, const int *);
-        static inline JSValue call_built_in(int, JSValue *);
+        static JSValue iso_date(JSContext *, const int *);
+        static inline JSValue call_built_in(JSValueConst, JSValueConst, int, JSValueConst *);
         static inline bool find_string_method(JSAtom, JSValue *);
         static JSValue stringify_plainly(JSValueConst), parse_plainly(const char *, size_t);
-        $0 if (c < 0x100) return character(ctx, c);",
+        $0",
     ),
-    ("    return &p->prop[p->shape->prop_count - 1];", "keep_shape(p->shape); $0"),
+    ("uint8_t is_HTMLDDA : 1;", "$0 uint8_t frameless : 7;"),
+    ("p->is_HTMLDDA = 0;", "$0 p->frameless = 0;"),
+    ("uint32_t prop_hash_seed : 31;", "uint32_t is_kept : 1, prop_hash_seed : 30; JSShape *successor;"),
+    ("sh->prop_hash_seed = rt->prop_hash_seed;", "sh->is_kept = sh->prop_hash_seed = 0, sh->successor = NULL;"),
+    ("sh->is_hashed = false;\n    if (sh->proto) {", "sh->is_kept = false, sh->successor = NULL; $0"),
+    // A name's hash depends on nothing else, so compiled code has it as a constant. Small tables are half empty.
+    ("return hash_uintptr(atom ^ seed) >> shift;", "return atom * 0x9E3779B97F4A7C15 >> 32 & mask;"),
+    ("while (new_hash_size < new_size)\n        new_hash_size = 2", "while (new_hash_size < new_size << (new_size <= 256)) new_hash_size = 2"),
+    ("    switch (p->kind) {\n    case JS_STRING_KIND_NORMAL:", "if (likely(p->kind == JS_STRING_KIND_NORMAL)) return p + 1; $0"),
+    // An array has no special properties but its elements.
+    (
+        "if (unlikely(p->is_exotic)) {\n                            /* XXX: should avoid the slow path for arrays\n                               and typed arrays by ensuring that 'prop' is\n                               not numeric */\n                            obj = JS_MKPTR(JS_TAG_OBJECT, p);\n                            goto get_field2_slow_path;",
+        "if (p->class_id != JS_CLASS_ARRAY || __JS_AtomIsTaggedInt(atom)) $0",
+    ),
     (
         "JS_DefinePropertyValue(ctx, sp[-2], atom, sp[-1],\n                                             JS_PROP_C_W_E | JS_PROP_THROW);",
         "define_field(ctx, sp[-2], atom, sp[-1], JS_PROP_C_W_E | JS_PROP_THROW);",
@@ -116,6 +149,10 @@ pub const ENGINE: &[(&str, &str)] = &[
 
 pub const REGEXP: &[(&str, &str)] = &[
     ("if (unlikely(--s->interrupt_counter <= 0)) {", "if (0) {"),
-    ("static intptr_t lre_exec_backtrack(", "#include \"regexp.h\"\n$0"),
+    ("static intptr_t lre_exec_backtrack(", "#include \"fast/matcher.h\"\n$0"),
     ("pc = pc + (int)val;\n                }", "$0 SPLIT_SHORT_CUTS"),
+    (
+        "ret = lre_exec_backtrack(s, capture, bc_buf + RE_HEADER_LEN, cptr);",
+        "ret = lre_exec_backtrack(s, capture, past_needless_search(bc_buf + RE_HEADER_LEN, re_flags), cptr);",
+    ),
 ];

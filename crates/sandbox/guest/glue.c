@@ -17,7 +17,7 @@ static JSValue js_bytecode_autoinit(JSContext *, JSObject *, JSAtom, void *);
 
 #include "abi.h"
 
-static JSRuntime *rt;
+static JSRuntime *const rt = &only_runtime;
 static JSContext *ctx;
 
 // Tells a view's number from the engine's own small ones.
@@ -36,17 +36,28 @@ static const uint8_t *next_part(void);
 static JSValue call_host(JSContext *, JSValueConst, int count, JSValueConst *arguments, int call);
 static JSValue make_unopened(uint32_t view);
 
+
+// The common cases of the engine's operations. Most stand in for a function that build/short_cuts.rs has renamed, and
+// leave the other cases to that.
+#define INLINE static inline __attribute__((always_inline))
+#include "fast/heap.h"
+#include "fast/objects.h"
+#include "fast/properties.h"
+#include "fast/arrays.h"
+#include "fast/strings.h"
+#include "fast/calls.h"
+#include "fast/patterns.h"
+
 #include "layout.h"
 #include "corrections.h"
 #include "parameters.h"
 #include "block_functions.h"
-#include "short_cuts.h"
 #include "sort.h"
 #include "clone.h"
 #include "tape_in.h"
 #include "elements.h"
 #include "tape_out.h"
-#include "json.h"
+#include "fast/json.h"
 
 #define EXPORT(name) __attribute__((export_name(#name))) void name(void)
 
@@ -207,7 +218,7 @@ static void define_on_context(const char *name, uintptr_t call) {
 
 // Runs once, at build time.
 EXPORT(initialize) {
-    rt = JS_NewRuntime3(&(JSRuntimeOptions){JS_RUNTIME_OPTIONS_VERSION, .random_bytes = fixed_bytes});
+    JS_NewRuntime3(&(JSRuntimeOptions){JS_RUNTIME_OPTIONS_VERSION, .random_bytes = fixed_bytes});
     JS_SetMaxStackSize(rt, STACK_BYTES - STACK_RESERVE);
     ctx = JS_NewContextRaw(rt);
     JS_AddIntrinsicBaseObjects(ctx);
@@ -236,6 +247,9 @@ EXPORT(initialize) {
     define_on_context("program", CallProgram);
     define_on_context("config", CallConfig);
     evaluate("export const program = (definition) => definition;", "tidewell", JS_EVAL_TYPE_MODULE);
+    learn_shapes(evaluate("[{}, () => {}, function () {}]", "prelude", 0));
+    mark_frameless(evaluate(FRAMELESS, "prelude", 0));
+    learn_patterns();
     run_jobs();
     JS_SetHostPromiseRejectionTracker(rt, track_rejection, NULL);
 
@@ -277,6 +291,7 @@ EXPORT(load) {
     JS_SetGCThreshold(rt, held + max_uint32(held / 2, UNCOLLECTED_BYTES));
     start_keeping_shapes();
     renew_nursery();
+    nursery.pieces_left = MORE_PIECES;
     // The bytecode is of no more use, and zeros stay out of the snapshot.
     memset(reply.bytes, 0, reply.capacity);
     void *heap_end = sbrk(0);

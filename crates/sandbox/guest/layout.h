@@ -1,47 +1,6 @@
 // Lays the engine's memory out so that a module and a run each write to few places, and those side by side.
 // What a module writes is its snapshot, and what a run writes has to be reset.
 
-#define NURSERY_BYTES (256 * 1024)
-// In the place where a block has its number in an arena.
-#define IN_NURSERY (JS_ARENA_FREE_NIL - 1)
-
-// Small blocks of all sizes are cut one after another from here, and from the engine's arenas once it is used up.
-static struct {
-    uint8_t *next, *end;
-    JSMallocBlockHeader *freed[JS_ARENA_BLOCK_SIZE_COUNT];
-} nursery;
-
-#define NEXT_FREED(block) (*(JSMallocBlockHeader **)(block)->user_data)
-
-static inline void *take_from_nursery(int class, size_t size) {
-    JSMallocBlockHeader *block = nursery.freed[class];
-    if (block) return nursery.freed[class] = NEXT_FREED(block), block->user_data;
-    if (nursery.end - nursery.next < size) return NULL;
-    block = (JSMallocBlockHeader *)nursery.next;
-    nursery.next += size;
-    *block = (JSMallocBlockHeader){.u.block_idx = IN_NURSERY, .block_size_idx = class};
-    return block->user_data;
-}
-
-static inline bool return_to_nursery(JSMallocBlockHeader *block) {
-    if (block->u.block_idx != IN_NURSERY) return false;
-    NEXT_FREED(block) = nursery.freed[block->block_size_idx];
-    nursery.freed[block->block_size_idx] = block;
-    return true;
-}
-
-// Leaves at least half a nursery, in one piece. The blocks that were freed become zeros, which no snapshot holds.
-static void renew_nursery(void) {
-    for (int class = 0; class < JS_ARENA_BLOCK_SIZE_COUNT; class++) {
-        for (JSMallocBlockHeader *block; (block = nursery.freed[class]);) {
-            nursery.freed[class] = NEXT_FREED(block);
-            memset(block, 0, arena_block_sizes[class]);
-        }
-    }
-    if (nursery.end - nursery.next < NURSERY_BYTES / 2)
-        nursery.end = (nursery.next = sbrk(NURSERY_BYTES)) + NURSERY_BYTES;
-}
-
 // Uses of the built-in names are no longer counted, and there is room for a program's own.
 static void settle_atoms(void) {
     uint32_t end = rt->atom_size;

@@ -67,3 +67,22 @@ void *memset(void *start, int byte, size_t n) {
     while (n--) *to++ = byte;
     return start;
 }
+
+int memcmp(const void *left, const void *right, size_t n) {
+    const uint8_t *a = left, *b = right;
+    while (n >= 8 && *(const Long *)a == *(const Long *)b) a += 8, b += 8, n -= 8;
+    for (; n > 0; a++, b++, n--)
+        if (*a != *b) return *a - *b;
+    return 0;
+}
+
+void *memchr(const void *start, int byte, size_t n) {
+    const char *at = start;
+    for (; n >= 16; at += 16, n -= 16) {
+        int found = __builtin_wasm_bitmask_i8x16(*(const Wide *)at == (char)byte);
+        if (found) return (void *)(at + __builtin_ctz(found));
+    }
+    for (; n > 0; at++, n--)
+        if (*at == (char)byte) return (void *)at;
+    return NULL;
+}

@@ -50,9 +50,9 @@ static JSShape *find_shape(JSObject *prototype, const Key *keys, uint32_t count,
 
 // Makes the layout for objects with these keys in one step, where the engine would take one a key.
 static JSShape *make_shape(JSObject *prototype, const Key *keys, uint32_t count, uint32_t hash) {
-    uint32_t size = max_int(count, JS_PROP_INITIAL_HASH_SIZE);
+    uint32_t size = max_int(count, JS_PROP_INITIAL_SIZE);
     if (2 * (rt->shape_hash_count + 1) > rt->shape_hash_size) resize_shape_hash(rt, rt->shape_hash_bits + 1);
-    JSShape *shape = js_new_shape_nohash(ctx, prototype, 1 << (32 - clz32(size - 1)), size);
+    JSShape *shape = js_new_shape_nohash(ctx, prototype, (size <= 256 ? 2 : 1) << (32 - clz32(size - 1)), size);
     for (uint32_t i = 0; i < count; i++) add_shape_property(ctx, &shape, NULL, keys[i].atom, keys[i].flags);
     // Only a hashed shape may be shared.
     shape->hash = hash;

@@ -4,6 +4,7 @@
 #define ALWAYS_INLINE static inline __attribute__((always_inline))
 // A larger class is left to the matcher's binary search.
 #define FEW_RANGES 8
+#define SEARCH_BYTES 11
 
 // If the instruction tests and consumes one code unit, the next instruction. Otherwise NULL.
 ALWAYS_INLINE const uint8_t *after_test(const uint8_t *pc) {
@@ -41,6 +42,14 @@ ALWAYS_INLINE const uint8_t *first_test(const uint8_t *pc) {
 ALWAYS_INLINE bool is_star(const uint8_t *body, const uint8_t *exit) {
     const uint8_t *jump = after_test(body);
     return jump && jump + 5 == exit && *jump == REOP_goto && exit + (int)get_u32(jump + 1) == body - 5;
+}
+
+// A pattern that is not sticky starts with a loop over the places of the text. One that starts with `^` needs none.
+static const uint8_t *past_needless_search(const uint8_t *pc, int flags) {
+    const uint8_t *own = pc + SEARCH_BYTES, *first = own;
+    if (flags & LRE_FLAG_STICKY) return pc;
+    while (*first == REOP_save_start) first += 2;
+    return *first == REOP_line_start ? own : pc;
 }
 
 #define UNIT() (cbuf_type ? *(const uint16_t *)cptr : *cptr)

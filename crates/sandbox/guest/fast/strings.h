@@ -1,0 +1,55 @@
+// Making and joining strings.
+
+// Strings of one ASCII character, made at build time.
+static JSValue characters[128];
+
+static void make_characters(void) {
+    for (int code = 0; code < 128; code++) characters[code] = engine_js_new_string8_len(ctx, &(char){code}, 1);
+}
+
+// With room for `length` units of Latin-1, and the zero after them.
+INLINE JSString *make_string(uint32_t length) {
+    JSString *string = take_block(sizeof *string + length + 1);
+    *string = (JSString){.len = length};
+    JS_REF_COUNT(string) = 1;
+    ((char *)(string + 1))[length] = 0;
+    return string;
+}
+
+static JSValue js_new_string8_len(JSContext *realm, const char *text, int length) {
+    if (length == 1 && (uint8_t)*text < 128 && characters[(uint8_t)*text]) return js_dup(characters[(uint8_t)*text]);
+    JSString *string = make_string(length);
+    memcpy(string + 1, text, length);
+    return JS_MKPTR(JS_TAG_STRING, string);
+}
+
+INLINE bool is_narrow(JSValueConst value) {
+    return JS_VALUE_GET_TAG(value) == JS_TAG_STRING && !JS_VALUE_GET_STRING(value)->is_wide_char;
+}
+
+// A template is compiled to this. The engine joins one part at a time if any is a number.
+static JSValue js_string_concat(JSContext *realm, JSValueConst this, int count, JSValueConst *parts) {
+    uint64_t most = 0;
+    for (int i = -1; i < count; i++) {
+        JSValue part = i < 0 ? this : parts[i];
+        most += is_narrow(part) ? JS_VALUE_GET_STRING(part)->len : JS_VALUE_GET_TAG(part) == JS_TAG_INT ? sizeof "-2147483648" : INT_MAX;
+    }
+    char text[400], *end = text;
+    if (most > sizeof text) return engine_js_string_concat(realm, this, count, parts);
+    for (int i = -1; i < count; i++) {
+        JSValue part = i < 0 ? this : parts[i];
+        JSString *string = JS_VALUE_GET_STRING(part);
+        if (JS_VALUE_GET_TAG(part) == JS_TAG_INT) end += i32toa(end, JS_VALUE_GET_INT(part));
+        else end = (char *)memcpy(end, str8(string), string->len) + string->len;
+    }
+    return end == text ? js_empty_string(rt) : js_new_string8_len(realm, text, end - text);
+}
+
+// `fields` are the year, from 0 to 9999, and on down to the millisecond.
+static JSValue iso_date(JSContext *realm, const int *fields) {
+    static const uint8_t ends[] = {4, 7, 10, 13, 16, 19, 23};
+    char text[] = "0000-00-00T00:00:00.000Z";
+    for (size_t i = 0; i < countof(ends); i++)
+        for (int rest = fields[i], at = ends[i]; rest > 0; rest /= 10) text[--at] = '0' + rest % 10;
+    return js_new_string8_len(realm, text, sizeof text - 1);
+}
