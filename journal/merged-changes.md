@@ -27,8 +27,21 @@ The store knows both sets from the stored graph and the wave. The review found f
 | The inputs of values that only confined programs follow are not searched, on purpose | For those, every step counts. |
 | A stuck value is left out of a wave's word that all are current | Its next change is always merged. |
 
-The review missed a fifth, which the checker found on a slow simulated fleet. A wave's runs take their place at its commit, after clients' commits that the holder has not seen.
-Such a commit conflicts with the wave only if it touches the value's new inputs, and it may touch the old ones. It now counts as a step too.
+## One rule in place of the cases
+
+The review missed three more:
+
+| Hole | Found by |
+|---|---|
+| A wave's runs take their place after commits that their holder has not seen. Such a commit may touch the value's old inputs. | The checker, on a slow simulated fleet |
+| The same race, a wave later. The unseen commit leads the value to a document that the runs wrote, and the store had forgotten those runs. | The checker, in 3 of 5,000 seeds (610002001) |
+| A wave can have a followed value current before it has room for the inputs of the values on the way. The stored graph then lacks what the value reads. | The scheduler's oracle, once deploys no longer hid it |
+
+All three came from a test that said `merged` only when it found a reason. Now an event says it unless the store has a proof. One function, `Lag::take`, sees each step since the values were last current, in the order of the commits. Its state starts as unknown, and goes back there with the leader's memory, an unreadable row, or too many ids. The stored graph counts as the list of inputs only where it has no stale mark.
+
+Refusing a wave whose runs overtake a commit to an input would have made the two orders one. But a space with steady commits would then redo runs that read nothing of them.
+
+A deploy used to count as touching every value. Whether an event said `merged` then depended on whether a wave had consumed the deploy of an unrelated program, which made a test fail now and then. A deploy now touches only values that rest on its program, unless that follows derived values: its triggers can make any value too large.
 
 The answer is one for the whole space, so a quick value's event can say `merged` because a slow one is behind. That errs on the allowed side.
 A value that changes and changes back within a merge has no event, and now no warning either.
@@ -41,6 +54,6 @@ The bits state what is known, so their absence is safe. An executor that has not
 ## Evidence
 
 The scheduler's oracle replays each wave run by run, and evaluates every derived value between them. An event must say `merged` unless one step took the value from `before` to `after`.
-That holds in all of the scheduler's random tests. One of them also requires that awaited commits never say it.
+That holds in all of the scheduler's random tests. One of them also requires that awaited commits never say it. Another races runs and commits over seven documents that each decide what is read next, since wider tests hardly ever met the second hole above.
 
 The checker holds each event without `merged` to one commit, and 120 new seeds of the simulator pass. On real nodes under imports, deploys and faults, 789 of 3,033 events of derived values said `merged`, and no other had passed over a state.

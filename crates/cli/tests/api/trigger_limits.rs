@@ -111,7 +111,7 @@ fn each_trigger_that_a_derived_values_old_value_is_too_large_for_is_listed() {
     assert_eq!(space.doc("@p/length"), 1);
     assert_fired(&space, 40);
     for failure in space.wait_for_failures(40) {
-        assert_eq!(failure["payload"], json!({ "id": "@p/text", "merged": true }));
+        assert_eq!(failure["payload"], json!({ "id": "@p/text" }));
         space.send(&format!("POST failures/{}/retry", failure["id"].as_str().unwrap()), "");
     }
     assert_fired(&space, 80);

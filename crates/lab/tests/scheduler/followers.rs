@@ -42,7 +42,7 @@ pub fn slow_down_waves(world: &mut World, delay: Millis) {
 }
 
 /// Posts an event, and commits a write while the wave with its run is on its way.
-fn race(world: &mut World, handler: Vec<Op>, doc: &str, value: u64) {
+pub fn race(world: &mut World, handler: Vec<Op>, doc: &str, value: u64) {
     slow_down_waves(world, 10);
     let waves = world.record(|message| {
         matches!(message, Message::Call { request: Request::Wave(wave), .. } if !wave.writes.is_empty())

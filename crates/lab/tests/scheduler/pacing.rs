@@ -4,7 +4,7 @@ use tidewell_model::index::{Ask, Key};
 use tidewell_model::request::{LoadFault, Request};
 use tidewell_model::{Json, Millis};
 
-use crate::followers::{following, slow_down_waves, told};
+use crate::followers::{following, race, slow_down_waves, told};
 use crate::language::{Op, get, id, increment, list, name, set};
 use crate::user::SPACE;
 use crate::world::{Setup, World};
@@ -185,6 +185,32 @@ fn a_run_that_shares_a_wave_with_a_commit_merges_with_it_only_if_it_writes_an_in
         world.run("p", vec![Op::Add(2), set(doc)]);
         world.settle();
         assert_eq!(merged(&world).len(), events, "{doc}");
+        world.finish();
+    }
+}
+
+#[test]
+fn a_run_that_overtakes_a_commit_merges_with_it_only_if_it_writes_what_that_leads_to() {
+    for (doc, is_merged) in [("options/1", true), ("other", false)] {
+        let mut world = following(vec![get("which"), Op::Follow("options/")]);
+        race(&mut world, vec![Op::Add(7), set(doc)], "which", 1);
+        world.settle();
+        assert_eq!((told(&world).len(), merged(&world).len()), (1, usize::from(is_merged)), "{doc}");
+        world.finish();
+    }
+}
+
+#[test]
+fn a_deploy_merges_with_a_commit_only_if_the_value_rests_on_its_program() {
+    for (program, is_merged) in [("q", true), ("other", false)] {
+        let mut world = following(vec![get("count"), Op::Try(id("@q/v"))]);
+        slow_down_waves(&mut world, 100);
+        world.post("p", Vec::new());
+        world.run_for(10);
+        world.deploy(program, vec![("v", vec![Op::Add(5)])]);
+        world.put("count", 1);
+        world.settle();
+        assert_eq!((told(&world).len(), merged(&world).len()), (1, usize::from(is_merged)), "{program}");
         world.finish();
     }
 }

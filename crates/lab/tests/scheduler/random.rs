@@ -14,8 +14,8 @@ use tidewell_model::watch::Target;
 use tidewell_model::wave::IdRange;
 use tidewell_model::{DocId, Json};
 
-use crate::followers::{listed, told};
-use crate::language::{HAS_WORDS, Op, id, name};
+use crate::followers::{listed, slow_down_waves, told};
+use crate::language::{HAS_WORDS, Op, get, id, name, set};
 use crate::reference::cycle;
 use crate::user::SPACE;
 use crate::watchers::Watchers;
@@ -456,6 +456,43 @@ fn a_trigger_hears_of_each_state_unless_its_event_says_merged() {
     }
     // `finish` has held each event against the states.
     assert!(whole > 0 && partial > 0);
+}
+
+/// Few documents, each of which decides what is read next, so that most races are over a value's changing inputs.
+#[test]
+fn an_event_says_merged_however_runs_and_commits_race_for_a_values_inputs() {
+    const DOCS: [&str; 7] = ["which", "a/0", "a/1", "a/2", "b/0", "b/1", "b/2"];
+    let (mut plain, mut merged) = (0, 0);
+    for seed in seeds(0..300) {
+        let mut dice = Dice::new(seed);
+        let mut setup = Setup { seed, max_delay: dice.pick(&[1, 3, 10]), ..Setup::default() };
+        setup.executor.derived_bytes = dice.pick(&[100, 4 << 20]);
+        let mut world = World::new(setup);
+        world.deploy_plain(&["writer"]);
+        let inner = |more| vec![("v", vec![get("which"), Op::Follow("a/"), Op::Add(more)])];
+        world.deploy("q", inner(0));
+        world.deploy_following("p", &["@p/"], vec![("v", vec![get("@q/v"), Op::Follow("b/")])]);
+        (dice.below(5) == 0).then(|| world.confine("p", 0));
+        slow_down_waves(&mut world, dice.pick(&[0, 5, 20]));
+        for _ in 0..60 {
+            let (doc, value) = (dice.pick(&DOCS), dice.below(3));
+            match dice.below(40) {
+                0 => world.deploy("q", inner(value)),
+                1 => world.change_leader(),
+                2 => world.evict(),
+                3..20 => _ = world.put(doc, value),
+                _ => _ = world.post("writer", vec![Op::Add(value), set(doc)]),
+            }
+            world.run_for(dice.pick(&[0, 2, 5, 10, 60]));
+        }
+        world.settle();
+        let changes = world.history.changes(&name(SPACE));
+        merged += changes.iter().filter(|it| it.merged).count();
+        plain += changes.iter().filter(|it| !it.merged).count();
+        // It holds each event against the states.
+        world.finish();
+    }
+    assert!(plain > 0 && merged > 0);
 }
 
 #[test]

@@ -12,7 +12,7 @@ use tidewell_model::{HashMap, Millis, Name, Seq, UnixMs};
 use super::direct::changes::Changes;
 use super::direct::declarations::Declarations;
 use super::direct::followed_inputs::FollowedInputs;
-use super::direct::merges::Behind;
+use super::direct::merges::Lags;
 use super::direct::triggers::Triggers;
 use super::effects::own_sends::OwnSends;
 use super::events::backlog::Tallies;
@@ -41,7 +41,7 @@ pub struct Cache {
     pub(super) changes: Option<Changes>,
     pub(super) triggers: Option<Triggers>,
     pub(super) followed_inputs: Option<FollowedInputs>,
-    pub(super) behind: Behind,
+    pub(super) lags: Lags,
     pub(super) declarations: Option<Declarations>,
     pub(super) periods: CachedPeriods,
     pub(super) size: Option<Size>,
@@ -62,7 +62,7 @@ impl Cache {
             + self.tallies.bytes()
             + self.marks.bytes()
             + self.outbox_ends.bytes()
-            + self.changes.as_ref().map_or(0, |changes| changes.bytes)
+            + self.changes.as_ref().map_or(0, Changes::bytes)
             + self.triggers.as_ref().map_or(0, Triggers::bytes)
             + self.followed_inputs.as_ref().map_or(0, |inputs| inputs.bytes)
     }

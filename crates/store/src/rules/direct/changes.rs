@@ -11,7 +11,7 @@ use tidewell_model::program::Program;
 use tidewell_model::wave::{IdRange, ReadSet};
 use tidewell_model::{DocId, ErrorCode, HashSet, Json, Name, Seq};
 
-use super::merges::Behind;
+use super::merges::Step;
 use crate::format::rows::CHANGES;
 use crate::format::{Span, decode, number_in};
 use crate::part;
@@ -24,10 +24,9 @@ const ENTRY_WEIGHT: usize = 256;
 
 /// What a change touched, without its values.
 #[derive(Debug)]
-pub(super) struct Touched {
+struct Touched {
     seq: Seq,
-    pub docs: Vec<DocId>,
-    pub programs: Vec<Name>,
+    step: Step,
     /// The row is malformed, so it may have touched anything.
     unknown: bool,
     skips_triggers: bool,
@@ -40,13 +39,16 @@ fn weight_of(Program { config, manifest, accept_from, bounds, .. }: &Program) ->
 }
 
 impl Touched {
-    fn of(change: &Change) -> Self {
+    fn of(change: &Change, changes_followers: bool) -> Self {
         let docs = change.docs.iter().map(|(id, value)| id.len() + value.as_ref().map_or(0, Json::byte_len));
         let programs = change.programs.iter().map(|(_, new)| new.as_ref().map_or(0, weight_of));
         Self {
             seq: change.seq,
-            docs: change.docs.iter().map(|(id, _)| id.clone()).collect(),
-            programs: change.programs.iter().map(|(name, _)| name.clone()).collect(),
+            step: Step {
+                docs: change.docs.iter().map(|(id, _)| id.clone()).collect(),
+                programs: change.programs.iter().map(|(name, _)| name.clone()).collect(),
+                is_sweeping: changes_followers,
+            },
             unknown: false,
             skips_triggers: change.skips_triggers,
             weight: docs.chain(programs).map(|bytes| (bytes + ENTRY_WEIGHT) as u64).sum(),
@@ -54,29 +56,34 @@ impl Touched {
     }
 
     fn unknown(seq: Seq) -> Self {
-        Self { seq, docs: Vec::new(), programs: Vec::new(), unknown: true, skips_triggers: true, weight: 0 }
+        Self { seq, step: Step::sweeping(), unknown: true, skips_triggers: true, weight: 0 }
     }
 
     fn bytes(&self) -> usize {
-        let ids: usize = self.docs.iter().map(|id| size_of::<DocId>() + id.len()).sum();
-        size_of::<Self>() + ids + self.programs.len() * size_of::<Name>()
+        size_of::<Self>() + self.step.bytes()
     }
 }
 
 #[derive(Debug, Default)]
 pub(in crate::rules) struct Changes {
     rows: VecDeque<Touched>,
-    pub bytes: usize,
+    row_bytes: usize,
+    /// The last wave whose runs have committed after some of them, unaware: its seq, and what it wrote.
+    pub(super) overtaken_by: Option<(Seq, Step)>,
 }
 
 impl Changes {
-    /// Those up to `seen` that fire triggers, oldest first.
-    pub(super) fn firing(&self, seen: Seq) -> impl Iterator<Item = &Touched> {
-        self.rows.iter().take_while(move |it| it.seq <= seen).filter(|it| !it.skips_triggers)
+    pub fn bytes(&self) -> usize {
+        self.row_bytes + self.overtaken_by.as_ref().map_or(0, |(_, runs)| runs.bytes())
+    }
+
+    /// Those up to `last`, oldest first.
+    pub(super) fn steps(&self, last: Seq) -> impl Iterator<Item = &Step> {
+        self.rows.iter().take_while(move |it| it.seq <= last).map(|it| &it.step)
     }
 
     fn push(&mut self, touched: Touched) {
-        self.bytes += touched.bytes();
+        self.row_bytes += touched.bytes();
         self.rows.push_back(touched);
     }
 }
@@ -103,10 +110,12 @@ impl<P> Edit<'_, P> {
 
 impl Edit<'_, part::Changes> {
     /// Tells the holder of a change, and stores it if a wave or a derived value may depend on it.
-    pub(super) fn record_change(&mut self, change: Change, had_derived_values: bool) {
-        if !change.programs.is_empty() {
-            *self.cache.behind_mut() = Behind::Unknown;
-        }
+    pub(super) fn record_change(
+        &mut self,
+        change: Change,
+        had_derived_values: bool,
+        changes_followers: bool,
+    ) {
         // Until a holder has seen that the last deriving program went, its rows stand, and it may come back.
         let derives = had_derived_values
             || self.header.cold.setup.deriving_programs > 0
@@ -119,7 +128,7 @@ impl Edit<'_, part::Changes> {
                 *self.header.change_floor_mut() = change.seq - 1;
                 *self.cache.changes_mut() = Some(Changes::default());
             }
-            let touched = Touched::of(&change);
+            let touched = Touched::of(&change, changes_followers);
             *self.header.change_weight_mut() += touched.weight;
             self.insert(&CHANGES, &change.seq, &change);
             if let Some(changes) = self.cache.changes_mut() {
@@ -136,8 +145,8 @@ impl Edit<'_, part::Changes> {
         }
         let unseen = self.unconsumed()?.rows.iter().rev().take_while(|change| change.seq > seen);
         let docs: BTreeSet<&str> =
-            unseen.clone().flat_map(|change| &change.docs).map(DocId::as_str).collect();
-        let programs: HashSet<&Name> = unseen.clone().flat_map(|change| &change.programs).collect();
+            unseen.clone().flat_map(|change| &change.step.docs).map(DocId::as_str).collect();
+        let programs: HashSet<&Name> = unseen.clone().flat_map(|change| &change.step.programs).collect();
         Ok(unseen.clone().any(|change| change.unknown)
             || reads.docs.iter().any(|id| docs.contains(id.as_str()))
             || reads.ranges.iter().any(|range| holds_any(range, &docs))
@@ -158,7 +167,7 @@ impl Edit<'_, part::Changes> {
         while self.header.change_weight > 0 {
             let changes = self.unconsumed()?;
             let Some(change) = changes.rows.pop_front_if(|change| change.seq <= seen) else { break };
-            changes.bytes -= change.bytes();
+            changes.row_bytes -= change.bytes();
             let left: u64 = changes.rows.len() as u64;
             *self.header.change_weight_mut() =
                 if left == 0 { 0 } else { self.header.change_weight.saturating_sub(change.weight).max(left) };
@@ -169,10 +178,14 @@ impl Edit<'_, part::Changes> {
     }
 
     pub(super) fn unconsumed(&mut self) -> Result<&mut Changes> {
-        if self.cache.changes.is_none() {
-            let mut changes = Changes::default();
+        if self.cache.changes.is_none() && self.header.change_weight > 0 {
+            // The rows do not say what the waves since have written, nor which triggers a deploy has removed.
+            let last_wave = self.header.last_wave.map_or(self.header.seq, |fate| fate.seq);
+            let mut changes =
+                Changes { overtaken_by: Some((last_wave, Step::sweeping())), ..Changes::default() };
             self.stored.scan(&CHANGES, &Span::all().after(Some(&self.header.change_floor)), |key, row| {
-                let touched = decode(row).map(|change| Touched::of(&change));
+                let touched =
+                    decode(row).map(|change: Change| Touched::of(&change, !change.programs.is_empty()));
                 if let Some(touched) = touched.or(number_in(key).map(Touched::unknown)) {
                     changes.push(touched);
                 }

@@ -61,6 +61,7 @@ impl Edit<'_, part::Commits> {
         self.changes().record_change(
             Change { seq, docs: writes, programs: Vec::new(), skips_triggers, is_upgrade: false },
             false,
+            false,
         );
         self.triggers().fire(firings)?;
         self.keys().remember_answer(claim, Ok(seq));

@@ -34,6 +34,10 @@ fn without_rights() -> Bounds {
     Bounds { can: Some(Can::default()), ..Bounds::default() }
 }
 
+fn follows_values(manifest: &Manifest) -> bool {
+    manifest.triggers.iter().any(|prefix| prefix.starts_with('@'))
+}
+
 impl<P> Edit<'_, P> {
     pub(in crate::rules) fn program(&mut self, name: &Name) -> Result<Option<Arc<Installed>>> {
         if let Some(cached) = self.cache.program(name) {
@@ -235,7 +239,8 @@ impl Edit<'_, part::Programs> {
         let joining = self.followed().joining(Some(&moved[0].2), &to.manifest)?;
         self.store_code(to)?;
         self.followed().begin_change(false)?;
-        let version = self.change_programs(true, |edit, version| {
+        let changes_followers = follows_values(&moved[0].2) || follows_values(&to.manifest);
+        let version = self.change_programs(true, changes_followers, |edit, version| {
             // Once for all, since each count is written with the manifest.
             let count = moved.len() as i64;
             edit.count_code_use(to.hash, &to.manifest, count)?;
@@ -293,7 +298,12 @@ impl Edit<'_, part::Programs> {
     ) -> Result<Seq> {
         self.followed()
             .begin_deploy(old.as_ref().map(|old| &old.program), new.as_ref().map(|(new, _)| new))?;
-        self.change_programs(false, |edit, seq| {
+        let changes_followers = old
+            .iter()
+            .map(|old| &old.program)
+            .chain(new.iter().map(|(new, _)| new))
+            .any(|it| follows_values(&it.manifest));
+        self.change_programs(false, changes_followers, |edit, seq| {
             let since = old.as_ref().map_or(seq, |old| old.since);
             let row = new.map(|(program, annotation)| {
                 Arc::new(Installed { since, program, version: seq, annotation })
@@ -316,6 +326,7 @@ impl Edit<'_, part::Programs> {
     fn change_programs(
         &mut self,
         is_upgrade: bool,
+        changes_followers: bool,
         write: impl FnOnce(&mut Self, Seq) -> Result<Vec<(Name, Option<Program>)>>,
     ) -> Result<Seq> {
         self.check_change_backlog()?;
@@ -327,6 +338,7 @@ impl Edit<'_, part::Programs> {
         self.changes().record_change(
             Change { seq, docs: Vec::new(), programs, skips_triggers, is_upgrade },
             had_derived_values,
+            changes_followers,
         );
         Ok(seq)
     }

@@ -3,15 +3,16 @@
 //! Confined programs' triggers are left out, so that a customer's value makes nobody's commit wait.
 
 use std::collections::BTreeSet;
+use std::ops::Bound;
 
-use tidewell_model::wave::{ALL_STALE, DerivedUpdate, IdRange, Input};
-use tidewell_model::{DocId, Json, Text};
+use tidewell_model::wave::{ALL_STALE, DerivedUpdate, GraphNode, IdRange, Input, Wave};
+use tidewell_model::{DocId, Json, Name, Text};
 
 use super::changes::holds_any;
 use crate::format::Span;
 use crate::format::rows::GRAPH;
 use crate::part;
-use crate::problem::{Result, absent_if_malformed};
+use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 
 /// Beyond either, a search would hold the thread up.
@@ -44,42 +45,39 @@ impl FollowedInputs {
             || self.ranges.iter().any(|range| holds_any(range, &docs))
     }
 
+    /// Whether a deploy of the program can change them, other than by its triggers.
+    pub(super) fn rest_on(&self, program: &Name) -> bool {
+        let start = format!("@{program}/");
+        let mut ids = self.ids.range::<str, _>((Bound::Included(start.as_str()), Bound::Unbounded));
+        self.may_be_any
+            || ids.next().is_some_and(|id| id.starts_with(&start))
+            || self.prefixes.iter().any(|prefix| IdRange::under(prefix.clone()).may_hold_values_of(program))
+            || self.ranges.iter().any(|range| range.may_hold_values_of(program))
+    }
+
     /// Also for one that is not stored yet.
     fn include_value(&self, id: &DocId) -> bool {
         self.ids.contains(id) || !id.is_index() && self.prefixes.iter().any(|it| id.starts_with(it.as_str()))
     }
 
-    pub(super) fn keep_marks_after(&self, updates: &[DerivedUpdate]) -> bool {
-        let mut lifted = 0;
-        for update in updates {
-            let stale = match update {
-                DerivedUpdate::Set { node: Some(node), .. } => node.stale,
-                DerivedUpdate::Mark { stale, .. } => *stale,
-                DerivedUpdate::Stuck { .. } => true,
-                DerivedUpdate::Remove { .. } => false,
-                DerivedUpdate::Set { .. } | DerivedUpdate::Row { .. } => continue,
+    /// What the values read besides, once the wave has committed. One that it leaves stale may turn out to read anything.
+    pub(super) fn added_by(&self, wave: &Wave) -> Self {
+        let mut added = Self { may_be_any: wave.stale_count == ALL_STALE, ..Self::default() };
+        for update in wave.derived.iter().filter(|update| self.include_value(update.id())) {
+            let inputs = match update {
+                DerivedUpdate::Set { node: Some(GraphNode { stale: true, .. }), .. }
+                | DerivedUpdate::Mark { stale: true, .. }
+                | DerivedUpdate::Stuck { .. } => return Self::any(),
+                DerivedUpdate::Set { node: Some(node), .. } => &node.inputs,
+                _ => continue,
             };
-            if stale && self.include_value(update.id()) {
-                return true;
-            }
-            lifted += usize::from(self.stale.contains(update.id()));
-        }
-        lifted < self.stale.len()
-    }
-
-    /// What the values read besides, once these updates are stored.
-    pub(super) fn added_by(&self, updates: &[DerivedUpdate]) -> Self {
-        let nodes = updates.iter().filter_map(|update| match update {
-            DerivedUpdate::Set { id, node, .. } if self.include_value(id) => node.as_ref(),
-            _ => None,
-        });
-        let mut added = Self::default();
-        for input in nodes.flat_map(|node| &node.inputs) {
-            match input {
-                Input::Doc(id) if self.ids.contains(id) => {}
-                Input::Doc(id) if id.is_derived() => return Self::any(),
-                Input::Doc(id) => _ = added.ids.insert(id.clone()),
-                Input::Range(range) => _ = added.ranges.insert((**range).clone()),
+            for input in inputs {
+                match input {
+                    Input::Doc(id) if self.ids.contains(id) => {}
+                    Input::Doc(id) if id.is_derived() => return Self::any(),
+                    Input::Doc(id) => _ = added.ids.insert(id.clone()),
+                    Input::Range(range) => _ = added.ranges.insert((**range).clone()),
+                }
             }
         }
         added
@@ -153,7 +151,10 @@ impl Edit<'_, part::Followed> {
                 return Ok(FollowedInputs::any());
             }
             let Some(id) = values.get(searched) else { break };
-            let node = absent_if_malformed(self.stored.get(&GRAPH, id))?.unwrap_or_default().node;
+            let node = match self.stored.get(&GRAPH, id) {
+                Err(Problem::Malformed(_)) => return Ok(FollowedInputs::any()),
+                row => row?.unwrap_or_default().node,
+            };
             inputs.stale.extend(node.stale.then(|| id.clone()));
             for input in node.inputs {
                 inputs.bytes += size_of::<IdRange>() + input.text_bytes();

@@ -17,7 +17,7 @@ use tidewell_model::{Cause, DocId, ErrorCode, EventError, EventErrorCode, Json, 
 use super::barrier::Telling;
 use super::deferred::Debt;
 use super::followers::Followers;
-use super::merges::Merges;
+use super::merges::Lags;
 use crate::format::Span;
 use crate::format::rows::{PROGRAMS, Stamp, ValueChange, values_of};
 use crate::part;
@@ -122,7 +122,7 @@ pub(in crate::rules) struct Firings {
     followers: Followers,
     /// The programs that are cut off, and would have been told.
     missed: BTreeSet<Name>,
-    pub merges: Merges,
+    pub lags: Lags,
 }
 
 impl Firings {
@@ -219,7 +219,7 @@ impl Edit<'_, part::Triggers> {
         &mut self,
         wave: &Wave,
     ) -> Result<std::result::Result<Firings, Verdict>> {
-        let mut firings = Firings { merges: self.followed().merges_of(wave), ..Firings::default() };
+        let mut firings = Firings { lags: self.followed().lags_of(wave), ..Firings::default() };
         for (at, write) in wave.writes.iter().enumerate() {
             let (hops, is_merged) = (write.hops.through_change(), !write.is_of_one_run(wave));
             let origin = Origin { write: Some(at), hops, is_initial: false, is_merged };
@@ -246,7 +246,7 @@ impl Edit<'_, part::Triggers> {
             if telling == Telling::Silent {
                 continue;
             }
-            let is_merged = telling == Telling::Gap || self.followed().is_merged(id, firings.merges)?;
+            let is_merged = telling == Telling::Gap || self.followed().is_merged(id, &firings.lags)?;
             let origin = Origin {
                 write: None,
                 hops: hops.through_change(),

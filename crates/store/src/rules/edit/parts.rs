@@ -27,7 +27,7 @@ use crate::part;
 use crate::rules::direct::changes::Changes;
 use crate::rules::direct::declarations::Declarations;
 use crate::rules::direct::followed_inputs::FollowedInputs;
-use crate::rules::direct::merges::Behind;
+use crate::rules::direct::merges::Lags;
 use crate::rules::direct::triggers::Triggers;
 use crate::rules::effects::outbox::Outgoing;
 use crate::rules::effects::own_sends::OwnSends;
@@ -183,7 +183,6 @@ parts! {
         header change_floor_mut: Seq = change_floor;
         header change_weight_mut: u64 = change_weight;
         header derived_change_mut: Seq = derived_change;
-        cache behind_mut: Behind = behind;
         cache changes_mut: Option<Changes> = changes;
         gathered items_mut: Vec<FeedItem> = items;
     }
@@ -198,7 +197,7 @@ parts! {
         header notes_mut: Notes = cold.expiry.notes;
         header has_had_gaps_mut: bool = cold.setup.has_had_gaps;
         header stale_count_mut: u64 = stale_count;
-        cache behind_mut: Behind = behind;
+        cache lags_mut: Lags = lags;
         cache followed_inputs_mut: Option<FollowedInputs> = followed_inputs;
     }
     Quota {

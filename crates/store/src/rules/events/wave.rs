@@ -111,7 +111,6 @@ impl Edit<'_, part::Waves> {
                 cause.without_user()
             })
         });
-        self.followed().note_how_far_behind(wave, firings.merges)?;
         let barrier = self.barrier_of(wave);
         let seq = self.record_fate(wave, Verdict::Committed);
         self.followed().start_or_stop_notes(wave)?;
@@ -121,6 +120,7 @@ impl Edit<'_, part::Waves> {
         }
         self.values().update_all_derived(&wave.derived, seq)?;
         self.followed().advance_derived_values(wave, barrier)?;
+        self.followed().remember_lags(wave, std::mem::take(&mut firings.lags))?;
         for (handled, event) in wave.handled.iter().zip(events) {
             self.commit_run(handled, event, seq)?;
             if wave.handled.len() > 1 {
