@@ -52,6 +52,18 @@ and one that has missed 1.2 s, whose appends need none and whose answers need 1.
 only for an entry that has been asked about for a whole such round trip, and never after an answer that contradicted it. Answers that were held back and come all at once end with a recent one, which decides.
 On such a link a commit takes one round trip more than it did.
 
+At first any such answer passed, so a way back of 1.6 s hid a suspend of 2 s. Now the witness's clock may be at most 900 ms past the question's time, which keeps the stamp within its second.
+
+| For a way out that is slower still | Verdict |
+|---|---|
+| Stamp later by the link's apparent delay | Right in both runs, but the first entry is stamped before the delay is known, and may hold a run that has read its stamp. It needs one of the rows below anyway, and a wait when the delay shrinks again. |
+| Step down at once | A queue that is full for a second would cost an election. |
+| **Wait, and step down after 4.5 s if the way back is fast enough** | Built. A queue drains while nothing commits. On a link that is slow one way, the follower's way out is the fast one, so it commits as leader. If the leader has missed a suspend, the follower has the right clock. |
+
+A link that takes over 900 ms both ways now commits no event. No new leader could ever serve over one, since it steps down when no quorum answers within 1.8 s.
+The node's own comparison stands in for referees only if its answers are as prompt, since it could hide the same suspend.
+A timer is set by one reading and fired by another. It can be 1.4 s early in theory, if one clock is first 900 ms behind and later 500 ms ahead, each time behind a link that is slow by as much in the direction that hides it.
+
 ## Two wrong clocks of five
 
 We hoped to delete held timers. [The older model](clocks.md#what-the-model-shows) shows why one round trip cannot: a follower syncs before it can hear a third clock.
@@ -64,31 +76,48 @@ We hoped to delete held timers. [The older model](clocks.md#what-the-model-shows
 | **Hold the timer until half of all clocks have been read** | Kept. It costs events nothing, and stores no doubt: the stamp stands, and only the firing waits. |
 
 The hour after most clocks go back needs the same stopwatch. Dating those timers by the time that was left would make them days late after a fast clock is set right, and a node's memory alone would not outlast a restart.
-The stopwatch now advances by the lesser of the monotonic clock and the node's time. That replaced the comparison of paces between machines.
+The stopwatch now advances by the lesser of the monotonic clock and the node's time. That replaced the comparison of paces between machines. Across a step back of the node's time, only the monotonic clock counts.
 
 Cancels go by stamps, so they need referees, as before. Referees used to be waived after 3 s, since an open cancel could be settled later. Now they never are.
 The node's own comparison stands in for those that it does not reach, once it has read half of all clocks after the entry. While over half are silent, such a space refuses events.
 That is the price of deleting open cancels: two machines that are left of five may have missed one suspend together.
 
-The events before a space's first timer with a key have no referees. Their stamps stand, unless two clocks have since been found to have fallen behind. A cancel then goes by the first time that more clocks vouched for.
-One wrong clock never gives that sign. It is wrong only if the two fell behind just after such an event, or were set right unseen.
+## A space's first timer with a key
+
+Nobody knows at an event's acceptance what its handler will do. If the event had no referees and the next leader finds it an hour old, either that hour was an outage, or its two witnesses had missed it.
+A cancel that comes then is late in the first run, and in time in the second.
+
+| Option | Verdict |
+|---|---|
+| The stamp stands, unless two clocks have since been seen to fall behind | The first version. It was wrong if those two fell behind just after the event, or were set right unseen. |
+| Referees for every event | Exact, but every commit among five machines would take a second round trip, and no event would be accepted while half of them are silent. |
+| List each such cancel for an operator | Never wrong, but a plain crash would leave a failure. |
+| **Referees from the deploy of code that has the words `delayMs` and `key`, and the listing for all other code** | Built. The words were once rejected as a guess. Now a wrong guess costs a round trip or a listing, and never an answer. The tracking of clocks that fall behind is gone. |
+
+## Cancels after most clocks went back
+
+A timer's start was moved forward by the whole step, in case the clocks returned. So a late cancel counted until the timer fired. Now its deadline keeps both times, and the node notes when most clocks return to the very time that they left.
+
+| What the leader knows at the cancel's run | The start is |
+|---|---|
+| The clocks have returned | The stamp, plus the step if the cancel was accepted after the return |
+| They are still back | The stamp |
+| It has restarted, but less than the step lies between the two stamps | The stamp |
+| None of these | Unknown: the gap is an outage, or the reboot has set the clocks right. A cancel that only one of the two makes late is listed. |
+
+Judging by the timer's stopwatch was the first idea. But it stands still through an outage, and no event records its reading.
+A sleep that is as long as the step, to a second, looks like the return. That is the second row of [what clocks cannot tell](what-clocks-cannot-tell.md), and most clocks were wrong in both runs.
+
+These two are the only doubts that are still stored, and only in a timer's deadline.
 
 ## What earlier releases stored
 
-`old_doubts.rs` compares two stamps with their doubts. A cancel that they leave open is listed as a failure when its timer falls due. A timer that 0.5.0 set aside gets today's date, and the same comparison.
+`cancels.rs` compares two stamps with their doubts. A cancel that they leave open is listed as a failure when its timer falls due. A timer that 0.5.0 set aside gets today's date, and the same comparison.
 A disputed event's timers count from its run. A handler that reads its time fails, and a retry gives it a new stamp. 0.5.0's guess at that time was two of the known issues.
 
 ## What it costs
 
 Three machines with one dead and one wrong clock refuse events, which they used to take. So do a minority that has rebooted, and the spaces with referees above.
-
-Three wrong answers are left as known issues, since nothing proves them impossible to end.
-
-| Issue | 0.5.0 | A way out that was not built |
-|---|---|---|
-| A cancel of a space's first timer with a key, beside two clocks that fall behind | Listed it for an operator, if it had seen a clock differ | Referees for all events of code that may set such a timer |
-| A missed suspend behind a steadily slow way back | Wrong too, after one slow answer | Stamp later by the link's apparent delay, which still lies before the acknowledgement |
-| A late cancel of a late timer, after clocks went back | Listed it for an operator | Judge a held timer's cancel by its stopwatch |
 
 ## What was run
 
@@ -100,7 +129,7 @@ Three wrong answers are left as known issues, since nothing proves them impossib
 | The same among five, in spaces with referees | None either. The median was 9 ms, and 11 with 0.5.0. |
 | 0.5.0 stores open cancels, held timers and disputed events in 12 spaces, and this release takes over | No timer was early. Each undecidable cancel and each handler that read a disputed time was listed. |
 
-The files on time had 3,074 lines without their tests, and now have 2,620. That is less than the 900 that we had hoped to delete, since referees and held timers stay.
+The files on time had 3,141 lines without their tests at a35585d0, and now have 2,719, of which 157 serve only until `finalize`. That is less than the 900 that we had hoped to delete, since referees and held timers stay.
 
 ## Wrong guesses
 

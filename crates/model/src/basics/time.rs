@@ -29,12 +29,12 @@ pub struct Now {
     pub unchecked_from: Option<Millis>,
     /// In such a larger cluster, over half of the machines have been silent for a while.
     pub lacks_referees: bool,
-    /// Since then this node has found two machines' clocks to have fallen behind. 0 if it never has.
-    pub fell_behind_at: UnixMs,
     /// The cluster may have other machines, but this process has not heard any of their clocks.
     pub is_unwitnessed: bool,
     /// How far most clocks have lately gone back. They may yet return.
     pub set_back: Millis,
+    /// When this node last saw them return. 0 if it never has.
+    pub returned_at: UnixMs,
     /// How much earlier and how much later it may be, if most clocks are wrong.
     pub rivals: (Millis, Millis),
 }

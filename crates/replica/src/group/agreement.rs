@@ -6,6 +6,7 @@
 //!
 //! A late append looks like a slow clock, so the follower keeps it. The leader then asks at each beat, and gives its word
 //! once an answer agrees with the time at which its question left. Only an answer that no delay explains counts against it.
+//! On a link that stays slow, the answer may be up to [`SLOW_LINK`] later.
 //!
 //! Where two copies' clocks prove too little, the leader also asks [`Referees`], and its followers wait for its word.
 
@@ -28,6 +29,12 @@ use crate::wire::{Append, Check, Echo, Message, RaftMessage};
 
 /// A store echoes any index. With this bit, the rest says when a repeated question left, by [`Clocks::steady`].
 const REPEATED: u64 = 1 << 63;
+
+/// A slow way out looks like a suspend that the leader has missed, so a stamp may be early by this much. No leader keeps
+/// its first quorum over twice that round trip.
+const SLOW_LINK: Millis = 900;
+/// For how many election timeouts a leader waits for a slower way out to clear.
+const PATIENCE_WITH_SLOW_LINKS: Millis = 5;
 
 /// This node's time.
 #[derive(Clone, Copy, Debug, Default)]
@@ -99,6 +106,8 @@ pub(super) struct Echoes {
     disputed: Option<u64>,
     /// Its last answer came too late to tell, and these had been asked about for as long.
     outlasted: u64,
+    /// Its last answer showed a way out that is too slow for a witness, and a way back that is not.
+    would_lead_better: bool,
     /// It keeps the entries up to here, and has not been told that it may store them all.
     awaited: Option<u64>,
 }
@@ -183,6 +192,11 @@ impl<T> Group<T> {
         }
         if claim.needs_referees && context.referees.are_too_few && now > proposed_at + patience {
             return Some("too few machines tell their time");
+        }
+        if now > proposed_at + PATIENCE_WITH_SLOW_LINKS * patience
+            && followers.iter().any(|it| echoes.get(&it.node).is_some_and(|it| it.would_lead_better))
+        {
+            return Some("its messages take too long to be witnessed");
         }
         // By then a store whose own clock is wrong has found that out.
         let is_refuted = now > proposed_at + patience && echoes.values().any(|it| it.disputed == Some(index));
@@ -297,13 +311,15 @@ impl<T> Group<T> {
             for entry in self.agreement.unagreed.iter().filter(|it| (first..=last).contains(&it.index)) {
                 let asked = entry.claim.time(asked_at);
                 is_in_time &= agrees(echo.clock, asked..=asked);
+                let (way_out, round_trip) = (echo.clock.saturating_sub(asked), now - asked_at);
+                echoes.would_lead_better = way_out > SLOW_LINK && round_trip <= way_out + SLOW_LINK;
                 if is_in_time {
                     (echoes.agreed, echoes.disputed) =
                         (entry.index, echoes.disputed.filter(|&it| it > entry.index));
                 } else if !agrees(echo.clock, asked..=entry.claim.time(now)) {
                     echoes.disputed = Some(entry.index);
                     break;
-                } else if asked_at - entry.proposed_at >= now - asked_at {
+                } else if way_out <= SLOW_LINK && asked_at - entry.proposed_at >= round_trip {
                     echoes.outlasted = echoes.outlasted.max(entry.index);
                 }
             }

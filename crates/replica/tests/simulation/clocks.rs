@@ -92,7 +92,7 @@ fn followers_that_are_starved_cost_a_right_leader_nothing_but_time() {
 
 #[test]
 fn a_link_that_stays_slow_commits() {
-    for (from_leader, to_leader) in [(650, 0), (0, 650), (650, 650)] {
+    for (from_leader, to_leader) in [(650, 0), (0, 650), (650, 650), (850, 850)] {
         let fate = fate_after(0, |cluster| {
             let before = cluster.history.released;
             slow_down(cluster, from_leader, to_leader);
@@ -109,8 +109,27 @@ fn a_slow_link_hides_no_suspend_that_is_longer_than_its_way_back() {
 
 /// Both machines would read the same if the leader were right, and its way out were slow.
 #[test]
-#[should_panic(expected = "known issue: the suspend has passed")]
-fn known_issue_a_way_back_that_stays_slow_hides_a_missed_suspend() {
-    let fate = fate_after(1_200, |cluster| slow_down(cluster, 0, 800));
-    assert_eq!(fate, Dropped, "known issue: the suspend has passed");
+fn a_way_back_that_stays_slow_hides_no_suspend_of_a_second() {
+    for (behind, to_leader) in [(1_000, 800), (1_200, 800), (1_200, 1_200), (2_000, 1_600)] {
+        assert_eq!(fate_after(behind, |cluster| slow_down(cluster, 0, to_leader)), Dropped);
+    }
+}
+
+#[test]
+fn a_leader_whose_way_out_is_too_slow_for_a_witness_makes_way_for_one_that_commits() {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    cluster.claim = Some(Claim { origin: 0, needs_referees: false });
+    let (before, mut under_way, until) = (cluster.history.released, Vec::new(), cluster.now + 10_000);
+    while cluster.history.released == before {
+        assert!(cluster.now < until, "nothing has been released");
+        cluster.parked = Some(Vec::new());
+        (0..3).for_each(|node| _ = cluster.begin(node, 0, true));
+        cluster.run(STEP_MS);
+        // It slows too gradually for an election.
+        let (now, sent) = (cluster.now, cluster.parked.take().unwrap());
+        let delay = (now + 10_000 - until + 600).min(1_300);
+        under_way.extend(sent.into_iter().map(|it| (now + if it.0 == 0 { delay } else { 0 }, it)));
+        deliver(&mut cluster, under_way.extract_if(.., |it| it.0 <= now).map(|it| it.1).collect());
+    }
+    assert_ne!(cluster.leader(1), Some(0));
 }

@@ -127,7 +127,7 @@ pub struct SchedulePart {
     pub last_timer: u64,
     /// `None` if no timer is held.
     pub stopwatch: Option<Stopwatch>,
-    /// The seq at which it first set a timer with a key. Referees check the times of all later events.
+    /// The seq at which it first set a timer with a key, or got code that may. Referees check the times of all later events.
     pub refereed_from: Option<Seq>,
     /// No schedule needs a look before this. `None` only if none is running.
     pub next_tick: Option<UnixMs>,

@@ -496,17 +496,18 @@ pub struct Deadline {
     pub event: Seq,
     pub start: Stamp,
     pub delay: Millis,
-    /// That of a cancel which an earlier release's doubts have left open.
+    /// That of a cancel which the stamps leave open.
     pub cancel: Option<Stamp>,
 }
 
-/// When an event was accepted. Only earlier releases stored a doubt, or a suspicion.
+/// When an event was accepted. See `rules/effects/cancels.rs` for when it has a doubt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     pub at: UnixMs,
     pub doubt: Doubt,
     pub moment: Option<Moment>,
-    pub is_suspect: bool,
+    /// The late end of the doubt is the time that most clocks had left. Formats 4 and 5 set it only without such an end.
+    pub follows_setback: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -41,7 +41,7 @@ fn post_in_a_dispute(world: &mut World) {
 }
 
 /// Nothing is sent before the retry.
-fn retry_the_undecided_send(world: &mut World) {
+pub fn retry_the_undecided_send(world: &mut World) {
     let [failure] = &world.failures("a")[..] else { panic!("{:?}", world.failures("a")) };
     assert!(failure.error.message.contains("cancelled in time") && sent(world).is_empty());
     let retried = crate::expect!(Response::Event, world.ok("a", Request::RetryFailure(failure.id.clone())));

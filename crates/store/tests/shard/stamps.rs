@@ -6,6 +6,7 @@ use tidewell_model::storage::Table;
 use tidewell_model::time::Moment;
 use tidewell_model::{Doubt, Millis, Proven};
 
+use crate::old_doubts::retry_the_undecided_send;
 use crate::shorthand::*;
 use crate::timers::{HOUR, cancel, run_next, sent};
 use crate::world::*;
@@ -14,6 +15,11 @@ fn restart(world: &mut World) {
     world.now.moment = Moment { line: world.now.moment.line + 1, ms: 0 };
     world.now.unchecked_from = world.now.unchecked_from.map(|_| 0);
     world.change_leader();
+}
+
+/// Its code shows that it may set a timer with a key.
+fn install_with_referees(world: &mut World) {
+    world.ok("a", deploy("p", code("ctx.send(to, null, { delayMs, key })", &[], &[])));
 }
 
 /// Half of the clocks are read, and show that the leader's was behind by so much.
@@ -148,7 +154,7 @@ fn a_cancel_goes_by_two_stamps_whatever_is_doubted_or_learnt_later() {
             for (restarts, unchecked_from) in [(false, None), (true, None), (false, Some(0)), (true, Some(0))]
             {
                 in_every_mode(|world| {
-                    world.install("a");
+                    install_with_referees(world);
                     (world.now.doubt, world.now.unchecked_from) = (doubt, unchecked_from);
                     world.post("a");
                     world.jump(gap);
@@ -179,23 +185,79 @@ fn a_cancel_of_a_held_timer_leaves_nothing() {
     });
 }
 
-/// Only two clocks have witnessed the event that sets a space's first timer with a key.
 #[test]
-fn a_stamp_without_referees_stands_unless_two_clocks_have_fallen_behind() {
-    for (have_fallen, expected) in [(false, &["1"][..]), (true, &[])] {
+fn code_that_may_set_a_timer_with_a_key_takes_no_first_event_without_referees() {
+    in_every_mode(|world| {
+        install_with_referees(world);
+        compare(world, 0);
+        world.now.lacks_referees = true;
+        crate::unknown_time::refuses_posts(world);
+    });
+}
+
+/// Either the hour is an outage, or the event's two witnesses had missed it.
+fn cancel_a_first_timer_after_a_lost_hour(world: &mut World, delay: Millis) {
+    compare(world, 0);
+    world.post("a");
+    world.jump(HOUR);
+    restart(world);
+    compare(world, 0);
+    world.post("a");
+    run_next(world, vec![send_later("1", delay, Some("k"))]);
+    run_next(world, vec![cancel()]);
+    world.jump(delay);
+    world.pass(100);
+}
+
+#[test]
+fn a_late_cancel_of_a_first_timer_does_not_count_after_an_outage() {
+    in_every_mode(|world| {
+        install_with_referees(world);
+        cancel_a_first_timer_after_a_lost_hour(world, 2_000);
+        assert_eq!((sent(world), world.failures("a")), (vec!["1".into()], vec![]));
+    });
+}
+
+#[test]
+fn a_cancel_is_not_guessed_if_only_two_clocks_have_witnessed_its_timers_event() {
+    in_every_mode(|world| {
+        world.install("a");
+        cancel_a_first_timer_after_a_lost_hour(world, 2_000);
+        retry_the_undecided_send(world);
+    });
+    in_every_mode(|world| {
+        world.install("a");
+        cancel_a_first_timer_after_a_lost_hour(world, 2 * HOUR);
+        assert!(sent(world).is_empty() && world.failures("a").is_empty());
+    });
+}
+
+#[test]
+fn a_stamp_without_referees_stands_once_more_clocks_bear_it_out() {
+    for (gap, expected) in [(2_000, &[][..]), (2_001, &["1"])] {
         in_every_mode(|world| {
             world.install("a");
             compare(world, 0);
             world.post("a");
-            restart(world);
-            compare(world, HOUR);
-            world.now.fell_behind_at = if have_fallen { world.now.wall } else { 0 };
+            world.jump(gap);
+            world.post("a");
+            world.jump(HOUR);
             run_next(world, vec![send_later("1", 2_000, Some("k"))]);
-            world.emit("a", vec![cancel()]);
-            world.pass(2_100);
+            run_next(world, vec![cancel()]);
+            world.pass(100);
             assert_eq!(sent(world), expected);
+            assert_eq!(world.failures("a"), []);
         });
     }
+}
+
+fn go_back(world: &mut World) {
+    (world.now.wall, world.now.set_back) = (world.now.wall - HOUR, HOUR);
+}
+
+fn come_back(world: &mut World) {
+    (world.now.wall, world.now.set_back) = (world.now.wall + HOUR, 0);
+    world.now.returned_at = world.now.wall;
 }
 
 #[test]
@@ -204,17 +266,18 @@ fn a_timer_that_is_set_after_clocks_went_back_takes_its_delay_and_can_be_cancell
     for they_return in [false, true] {
         in_every_mode(|world| {
             world.install("a");
-            (world.now.wall, world.now.set_back) = (world.now.wall - HOUR, HOUR);
+            go_back(world);
             world.emit("a", vec![send_later("1", 3_000, Some("k")), send_later("2", 3_000, None)]);
             world.pass(1_500);
             if they_return {
-                (world.now.wall, world.now.set_back) = (world.now.wall + HOUR, 0);
+                come_back(world);
             }
             world.pass(1_400);
             world.emit("a", vec![cancel()]);
             assert_eq!(sent(world), [""; 0]);
             world.pass(200);
             assert_eq!(sent(world), ["2"]);
+            assert_eq!(world.failures("a"), []);
         });
     }
 }
@@ -233,34 +296,47 @@ fn a_monotonic_clock_that_races_brings_no_held_timer_early() {
     });
 }
 
-/// The stamp was right, and the hour is an outage.
+/// No timer fires in a jump, as in an overload.
 #[test]
-#[should_panic(expected = "known issue: the late cancel has counted")]
-fn known_issue_two_clocks_that_fall_behind_let_a_late_cancel_of_a_first_timer_count() {
-    let world = &mut World::new(Mode::Warm);
-    world.install("a");
-    compare(world, 0);
-    world.post("a");
-    world.jump(HOUR);
-    restart(world);
-    compare(world, 0);
-    world.now.fell_behind_at = world.now.wall;
-    world.post("a");
-    run_next(world, vec![send_later("1", 2_000, Some("k"))]);
-    run_next(world, vec![cancel()]);
-    world.pass(2_100);
-    assert_eq!(sent(world), ["1"], "known issue: the late cancel has counted");
+fn a_cancel_after_clocks_went_back_is_in_time_only_within_the_delay() {
+    let forget: fn(&mut World) = |world| {
+        world.now.set_back = 0;
+        restart(world);
+    };
+    let find_an_executor: fn(&mut World) = |world| world.pass(1_000);
+    let nothing: fn(&mut World) = |_| {};
+    let troubles =
+        [(nothing, nothing), (forget, find_an_executor), (come_back, nothing), (nothing, come_back)];
+    for (case, (before_the_post, before_the_run)) in troubles.into_iter().enumerate() {
+        for (gap, expected) in [(3_000, &[][..]), (3_001, &["1"]), (HOUR / 2, &["1"])] {
+            in_every_mode(|world| {
+                world.install("a");
+                go_back(world);
+                world.emit("a", vec![send_later("1", 3_000, Some("k"))]);
+                world.jump(gap);
+                before_the_post(world);
+                world.post("a");
+                before_the_run(world);
+                run_next(world, vec![cancel()]);
+                world.pass(3_100);
+                assert_eq!(sent(world), expected, "{case}, {gap}");
+                assert_eq!(world.failures("a"), []);
+            });
+        }
+    }
 }
 
+/// Either the machines were off for an hour, or their reboot has set the clocks right.
 #[test]
-#[should_panic(expected = "known issue: the late cancel has counted")]
-fn known_issue_a_late_cancel_counts_after_clocks_went_back_if_its_timer_is_late() {
-    let world = &mut World::new(Mode::Warm);
-    world.install("a");
-    (world.now.wall, world.now.set_back) = (world.now.wall - HOUR, HOUR);
-    world.emit("a", vec![send_later("1", 3_000, Some("k"))]);
-    world.jump(5_000);
-    world.emit("a", vec![cancel()]);
-    world.pass(100);
-    assert_eq!(sent(world), ["1"], "known issue: the late cancel has counted");
+fn a_cancel_is_not_guessed_if_an_outage_may_have_been_the_return_of_the_clocks() {
+    in_every_mode(|world| {
+        world.install("a");
+        go_back(world);
+        world.emit("a", vec![send_later("1", 3_000, Some("k"))]);
+        (world.now.wall, world.now.set_back) = (world.now.wall + HOUR + 1_000, 0);
+        restart(world);
+        world.emit("a", vec![cancel()]);
+        world.pass(3_100);
+        retry_the_undecided_send(world);
+    });
 }

@@ -235,9 +235,7 @@ fn a_held_timer_takes_its_delay_whatever_the_time_turns_out_to_be() {
             }
             world.pass(400);
             assert_eq!(sent(world), [""; 0]);
-            // The stopwatch loses what it had not written down when the clocks went back.
-            let lost = if step.is_some_and(|step| step < 0) { 500 } else { 0 };
-            world.pass(200 + lost);
+            world.pass(200);
             assert_eq!(sent(world), ["1"]);
             world.pass(1_000);
             assert_eq!(sent(world), ["1", "2"]);

@@ -25,7 +25,7 @@ fn timeouts() -> Vec<Effect> {
 }
 
 #[track_caller]
-fn refuses_posts(world: &mut World) {
+pub fn refuses_posts(world: &mut World) {
     assert_eq!(code_of(world.call("a", post("1", None, 0))), ErrorCode::Unavailable);
 }
 

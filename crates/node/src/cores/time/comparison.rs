@@ -16,7 +16,6 @@ use super::holders::Holders;
 use super::neighbours::{Neighbours, SILENT_AFTER, Store};
 use super::note::Note;
 use super::rivals::Rivals;
-use super::stragglers::Stragglers;
 use super::verdict::{Reading, Verdict, agree, backs};
 
 /// How often a driver calls [`Comparison::advance`].
@@ -49,7 +48,6 @@ pub struct Comparison {
     holders: Holders,
     sightings: Sightings,
     rivals: Rivals,
-    stragglers: Stragglers,
     /// No clock counts that may have been read before this.
     since: Millis,
     /// Until when more machines are waited for. `None` once that has passed.
@@ -76,7 +74,6 @@ impl Comparison {
             holders: Holders::default(),
             sightings: Sightings::default(),
             rivals: Rivals::default(),
-            stragglers: Stragglers::default(),
             since: mono,
             waits_until: Some(mono + SILENCE),
             asks_at: 0,
@@ -386,12 +383,7 @@ impl Comparison {
     fn note_outvoted_clocks(&mut self, Reading { mono, own, .. }: Reading) {
         for (machine, clock) in self.sightings.clocks().chain([(&self.me.machine, Bounds::at(own))]) {
             self.rivals.on_sighting(machine, clock, &self.verdict, mono);
-            let has_a_say = *machine != self.me.machine || !self.local_stores.is_empty();
-            if has_a_say && self.verdict.is_sure() {
-                self.stragglers.on_sighting(machine, clock, self.verdict.bounds.earliest, mono);
-            }
         }
-        self.verdict.fell_behind_at = self.stragglers.two_since;
         self.verdict.rivals = self.rivals.span(mono);
     }
 

@@ -13,7 +13,6 @@ mod neighbours;
 mod note;
 mod rivals;
 mod setback;
-mod stragglers;
 #[cfg(test)]
 mod tests;
 mod verdict;

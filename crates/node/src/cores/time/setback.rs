@@ -2,7 +2,9 @@
 //! together, and soon return. So the time that they have left is remembered for a while.
 
 use tidewell_model::time::Origin;
-use tidewell_model::{Doubt, Millis};
+use tidewell_model::{Doubt, Millis, UnixMs};
+
+use super::verdict::agree;
 
 const REMEMBERED_FOR: Millis = 3_600_000;
 
@@ -11,6 +13,8 @@ pub(super) struct Setback {
     last_known: Option<Origin>,
     /// The latest time that was left, and when it is forgotten.
     left: Option<(Origin, Millis)>,
+    /// When they last came back to that very time.
+    pub returned_at: UnixMs,
 }
 
 fn fall(from: Origin, to: Origin) -> Millis {
@@ -19,8 +23,12 @@ fn fall(from: Origin, to: Origin) -> Millis {
 
 impl Setback {
     pub fn on_known(&mut self, origin: Origin, mono: Millis) {
-        if let Some(last) = self.last_known.replace(origin).filter(|&last| fall(last, origin) > 0) {
-            self.left = Some((last + self.at(last, mono) as Origin, mono + REMEMBERED_FOR));
+        let Some(last) = self.last_known.replace(origin) else { return };
+        let left = last + self.at(last, mono) as Origin;
+        if fall(last, origin) > 0 {
+            self.left = Some((left, mono + REMEMBERED_FOR));
+        } else if left != last && agree(left, origin) {
+            self.returned_at = mono.saturating_add_signed(origin);
         }
     }
 

@@ -1,7 +1,7 @@
 //! From what a machine's clocks show to the time that its node goes by.
 
 use tidewell_model::time::{Bounds, Moment, Origin};
-use tidewell_model::{Doubt, Millis, Now, Proven, UnixMs};
+use tidewell_model::{Doubt, Millis, Now, Proven};
 use tidewell_replica::Clocks;
 
 use super::setback::Setback;
@@ -40,8 +40,6 @@ pub struct Verdict {
     pub(super) is_large: bool,
     /// Too few clocks are heard for a proof, and that has lasted.
     pub(super) hears_few: bool,
-    /// See [`Now::fell_behind_at`].
-    pub(super) fell_behind_at: UnixMs,
     /// See [`Now::is_unwitnessed`].
     pub(super) is_unwitnessed: bool,
     /// When it is outdated, if nothing has replaced it.
@@ -63,7 +61,6 @@ impl Verdict {
             unchecked_from: 0,
             is_large: false,
             hears_few: false,
-            fell_behind_at: 0,
             is_unwitnessed: true,
             lapses_at: 0,
             setback: Setback::default(),
@@ -120,22 +117,24 @@ impl Reading {
             moment,
             unchecked_from: verdict.is_large.then_some(verdict.unchecked_from),
             lacks_referees: verdict.is_large && verdict.hears_few,
-            fell_behind_at: verdict.fell_behind_at,
             is_unwitnessed: verdict.is_unwitnessed,
             rivals: verdict
                 .rivals
                 .map_or((0, 0), |it| (excess(origin - it.earliest), excess(it.latest - origin))),
             set_back: verdict.setback.at(origin, mono),
+            returned_at: verdict.setback.returned_at,
         }
     }
 
     /// What the node's copies witness entries by: its time, or else its machine's clock.
     pub fn for_copies(self, verdict: Option<Verdict>) -> Clocks {
-        let stamp = self.judged_by(verdict).stamp();
+        let now = self.judged_by(verdict);
+        // Slow answers may hide a missed suspend.
+        let (stamp, proof) = (now.stamp(), verdict.filter(|_| now.doubt.later <= Doubt::SLACK));
         Clocks {
             steady: self.mono,
             origin: stamp.map_or(self.own, |time| time as i64 - self.mono as i64),
-            unchecked_from: stamp.and(verdict).map_or(0, |it| it.unchecked_from),
+            unchecked_from: stamp.and(proof).map_or(0, |it| it.unchecked_from),
         }
     }
 }

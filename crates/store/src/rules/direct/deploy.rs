@@ -396,6 +396,7 @@ impl Edit<'_, part::Programs> {
 
     /// Also replaces a malformed copy, and what an earlier release compiled.
     fn store_code(&mut self, code: &Arc<Code>) -> Result<()> {
+        self.timers().call_referees_for_code(code);
         if absent_if_malformed(self.stored.get(&CODE, &code.hash))?.as_ref() != Some(code) {
             self.put(&CODE, &code.hash, code);
         }

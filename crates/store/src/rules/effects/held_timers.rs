@@ -18,7 +18,7 @@ fn unless_moved(expected: UnixMs, measured: UnixMs) -> UnixMs {
 }
 
 /// The least time that has passed since its acceptance, if the same monotonic clock is still at hand.
-fn age(event: &Event, now: Now) -> Millis {
+pub(super) fn age(event: &Event, now: Now) -> Millis {
     event.moment.and_then(|moment| now.moment.since(moment)).unwrap_or(0)
 }
 
@@ -69,7 +69,9 @@ impl Edit<'_, part::Timers> {
         let batch = if is_closed { last.batch } else { batch };
         let counted = last.reading + passed.unwrap_or(0);
         // It waits for the time of day, which stamps the events that timers bring, and follows no one machine's pace.
-        let reading = counted.min(last.reading_at(wall).max(last.reading));
+        let has_gone_back = wall + Doubt::JITTER < last.wall;
+        let reading =
+            if has_gone_back { counted } else { counted.min(last.reading_at(wall).max(last.reading)) };
         Stopwatch {
             read_at: moment,
             wall: unless_moved(last.date_of(reading), wall),

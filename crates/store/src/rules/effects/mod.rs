@@ -7,7 +7,6 @@ mod deliver;
 mod farewells;
 mod held_timers;
 pub mod http;
-mod old_doubts;
 pub mod outbox;
 pub mod own_sends;
 mod responses;

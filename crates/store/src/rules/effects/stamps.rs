@@ -2,8 +2,10 @@
 //! While the time is unknown, no event is accepted.
 
 use tidewell_model::event::Event;
-use tidewell_model::{Doubt, Millis, Now};
+use tidewell_model::program::Code;
+use tidewell_model::{Doubt, Now};
 
+use super::held_timers::age;
 use crate::format::rows::Stamp;
 use crate::part;
 use crate::problem::{Problem, Result};
@@ -11,11 +13,7 @@ use crate::rules::Edit;
 
 impl Stamp {
     pub(in crate::rules) fn at(now: Now) -> Self {
-        Self { at: now.wall, doubt: Doubt::NONE, moment: now.unchecked_moment(), is_suspect: false }
-    }
-
-    pub(super) fn later_by(self, span: Millis) -> Self {
-        Self { at: self.at.saturating_add(span), ..self }
+        Self { at: now.wall, doubt: Doubt::NONE, moment: now.unchecked_moment(), follows_setback: false }
     }
 }
 
@@ -42,25 +40,39 @@ impl Edit<'_, part::Timers> {
     }
 
     fn lacked_referees(&self, event: &Event) -> bool {
-        self.setting.now.unchecked_from.is_some()
-            && self.header.cold.schedule.refereed_from.is_none_or(|seq| event.seq <= seq)
+        event.moment.is_some() && self.header.cold.schedule.refereed_from.is_none_or(|seq| event.seq <= seq)
     }
 
-    /// For a run that sets or cancels a timer with a key. All later events of its space get referees.
-    pub(super) fn call_referees_for(&mut self, cause: &Event) -> Result<()> {
+    /// All later events of the space get referees.
+    fn call_referees(&mut self) {
         if self.header.cold.schedule.refereed_from.is_none() {
             *self.header.refereed_from_mut() = Some(self.header.seq);
         }
+    }
+
+    /// Code that names the options of a timer with a key gets them before its first event. Any other can still take
+    /// those from its data, which [`Self::stamp_of`] makes safe.
+    pub(in crate::rules) fn call_referees_for_code(&mut self, code: &Code) {
+        if code.javascript.contains("delayMs") && code.javascript.contains("key") {
+            self.call_referees();
+        }
+    }
+
+    /// For a run that sets or cancels a timer with a key.
+    pub(super) fn call_referees_for(&mut self, cause: &Event) -> Result<()> {
+        self.call_referees();
         if self.lacked_referees(cause) { self.witness_stamp() } else { Ok(()) }
     }
 
-    /// What cancels go by. If only two clocks have witnessed an event, and two have since been found to have fallen behind,
-    /// that is the first time that more have vouched for.
+    /// What cancels go by. An event without referees may be as late as the first time that more clocks vouch for.
     pub(super) fn stamp_of(&self, event: &Event) -> Stamp {
-        let (now, mut at) = (self.setting.now, event.accepted_at);
-        if self.lacked_referees(event) && now.fell_behind_at > at {
-            at = self.latest_time_of(event).unwrap_or(now.wall);
+        let (&Event { accepted_at: at, mut doubt, moment, .. }, now) = (event, self.setting.now);
+        if self.lacked_referees(event) {
+            let latest = self.latest_time_of(event).unwrap_or(now.wall.saturating_sub(age(event, now)));
+            if latest > at + Doubt::TOLERANCE {
+                doubt = Doubt { later: doubt.later.max(latest - at), is_unanimous: false, ..doubt };
+            }
         }
-        Stamp { at, doubt: event.doubt, moment: event.moment, is_suspect: false }
+        Stamp { at, doubt, moment, follows_setback: false }
     }
 }

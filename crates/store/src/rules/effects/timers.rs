@@ -42,13 +42,11 @@ impl Edit<'_, part::Timers> {
         }
         *self.header.last_timer_mut() += 1;
         *self.header.timers_mut() += 1;
-        let set_back = self.setting.now.set_back;
-        let due = match self.latest_time_of(cause).filter(|_| set_back == 0) {
+        let due = match self.latest_time_of(cause).filter(|_| self.setting.now.set_back == 0) {
             Some(began) => self.date(began.saturating_add(delay)),
             None => self.hold(cause, delay)?,
         };
-        // Clocks that have gone back may return before the cancel comes.
-        let start = self.stamp_of(cause).later_by(set_back);
+        let start = self.stamp_of(cause).or_before_setback(self.setting.now);
         let timer_key @ (_, number) = (due, self.header.cold.schedule.last_timer);
         let deadline = Deadline { event: cause.seq, start, delay, cancel: None };
         let is_needed = timer.key.is_some() || self.tells_tenants_to(&timer.target);

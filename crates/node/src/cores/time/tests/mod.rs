@@ -206,13 +206,17 @@ fn the_time_of_a_silenced_clock_and_one_that_all_have_left_stay_rivals_for_five_
 }
 
 #[test]
-fn two_clocks_that_stay_behind_have_fallen_only_once() {
-    for size in [5, 14] {
-        let mut fleet = Fleet::running(size, 0);
-        fleet.suspend(HOUR, &[0, 1]);
-        let soon = fleet.time..fleet.time + 10_000;
-        fleet.pass(60_000);
-        assert!(fleet.nows().all(|now| soon.contains(&now.fell_behind_at)));
+fn only_a_step_to_the_very_time_that_most_clocks_left_is_their_return() {
+    for (back_to, has_returned) in [(0, true), (-1, false), (1, false)] {
+        let mut fleet = Fleet::running(3, 0);
+        fleet.set_hours_ahead(0..3, -2);
+        fleet.pass(5_000);
+        assert!(fleet.nows().all(|now| now.set_back.abs_diff(2 * HOUR as u64) < 100 && now.returned_at == 0));
+        fleet.set_hours_ahead(0..3, back_to);
+        let soon = fleet.time..fleet.time + 2_000;
+        fleet.pass(5_000);
+        assert!(fleet.nows().all(|now| soon.contains(&now.returned_at) == has_returned));
+        assert!(fleet.nows().all(|now| (now.returned_at > 0) == has_returned));
     }
 }
 

@@ -171,20 +171,3 @@ fn no_other_fault_looks_like_a_clock_that_differs() {
         }
     }
 }
-
-#[test]
-fn one_wrong_clock_never_looks_like_two_that_fell_behind() {
-    for seed in 0..300 {
-        let mut run = Run::new(seed);
-        run.fleet.start(0..run.fleet.machines.len());
-        for _ in 0..40 {
-            match run.random.random_range(0..6) {
-                0 => run.fleet.machines[0].error = *ERRORS.choose(&mut run.random).unwrap(),
-                1 => run.fleet.suspend(HOUR, &[0][..run.random.random_range(0..=1)]),
-                _ => run.fault_among(FAULTS_WITHOUT_CLOCKS),
-            }
-            run.fleet.pass(*[0, 250, 250, 1_000, 4_000, 12_000].choose(&mut run.random).unwrap());
-            assert!(run.fleet.nows().all(|now| now.fell_behind_at == 0), "seed {seed}");
-        }
-    }
-}
