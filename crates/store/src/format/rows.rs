@@ -507,6 +507,7 @@ pub struct Stamp {
     pub doubt: Doubt,
     pub moment: Option<Moment>,
     /// The late end of the doubt is the time that most clocks had left. Formats 4 and 5 set it only without such an end.
+    #[serde(rename = "is_suspect")]
     pub follows_setback: bool,
 }
 
