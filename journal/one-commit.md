@@ -92,10 +92,10 @@ A path starts with its crate: `store/shard/feeds.rs` is `crates/store/src/shard/
 |---|---|---|
 | 1. Post | `gateway/api/events.rs` | Any node checks the token and the payload, and calls the leader of the space's shard. |
 | 2. Accept | `node/cores/lane.rs`, `store/rules/events/post.rs` | A lane takes its round's calls space by space. The leader [admits](../docs/limits.md#overload) the post, checks its idempotency key, gives the event the space's next seq, and grants a lease if the space has none. |
-| 3. Feed | `store/shard/feeds.rs`, `executor/space/view/` | The leader pushes the event to the holder at once, in seq order with all other changes to the space. |
-| 4. Run | `executor/space/scheduler/`, `sandbox/runner.rs` | The handler reads the cache. A leader on the same lane answers a miss on the spot. Otherwise the miss pauses the run, and parks its program until the load settles. |
-| 5. Derive | `executor/space/graph/` | Indexes take in the documents that changed, and derived values whose inputs changed are recomputed. [Costly ones](../docs/programs.md#when-derived-values-run) follow in later waves. |
-| 6. Wave | `executor/space/committer/` | The runs' writes, outcomes and effects go to the leader as one wave, with what they read. A separate executor sends an edit of a document of 1 KiB or more as a delta. One that does not fit the stored document is a conflict, and the next wave has none. |
+| 3. Feed | `store/shard/feeds.rs`, `executor/space/feed.rs` | The leader pushes the event to the holder at once, in seq order with all other changes to the space. |
+| 4. Run | `executor/space/run.rs`, `sandbox/runner.rs` | The handler reads the cache. A leader on the same lane answers a miss on the spot. Otherwise the miss pauses the run, and parks its program until the load settles. |
+| 5. Derive | `executor/graph/` | Indexes take in the documents that changed, and derived values whose inputs changed are recomputed. [Costly ones](../docs/programs.md#when-derived-values-run) follow in later waves. |
+| 6. Wave | `executor/space/wave.rs` | The runs' writes, outcomes and effects go to the leader as one wave, with what they read. A separate executor sends an edit of a document of 1 KiB or more as a delta. One that does not fit the stored document is a conflict, and the next wave has none. |
 | 7. Judge | `store/rules/events/wave.rs` | The leader checks the epoch and the reads, numbers the effects as outbox rows, and feeds its verdict at once. The next wave can then go, so many may await one commit. |
 | 8. Commit | `node/cores/store_host.rs`, `replica/group/lead/` | At the node's **tick**, what all lanes have written becomes one [packed](packed-entries.md#the-format-in-040) log entry for each shard. An entry is cut between two requests once it has 2 MiB. A row that was made and deleted since the last tick is left out. Once the entry commits, the **output gate** lets out all that rests on it. |
 | 9. Deliver | `store/shard/drain/`, `store/courier.rs`, `store/rules/effects/` | As the entry commits, the leader sends its rows, in one call for each target shard and lane. A target takes only the next row from each source. There they are events, at step 3. A send to the sender's own space becomes an event in step 7 already, up to 256 in 50 ms, unless an earlier one still waits. |
@@ -113,7 +113,7 @@ commits only if that does.
 | A wave is built on one that is refused. | A wave is cut only once the one before has its verdict. |
 | A document is loaded from behind what was fed. | A load reads the space as its lane has it, pending writes included. |
 | An answer, a watch update, a log line, an effect or a request escapes early. | The leader holds each with the writes before it, in `store_host.rs`. |
-| A derived value escapes early. | The holder keeps it until the leader says that its seq has committed, in `executor/space/committer/gate.rs`. |
+| A derived value escapes early. | The holder keeps it until the leader says that its seq has committed, in `executor/gate.rs`. |
 
 ### Why the promises hold
 

@@ -39,7 +39,7 @@ A leader rewrites those that are under its old key, or in plain text as in forma
 | Spaces | 7 | none | Usage: for its last three leases and all of the last two minutes, the tenant, the last seq, the age clock at the end and the last two reports' numbers; counts of unfolded reports and their entries; the oldest hour; programs with failed queries | when empty |
 | Data | `d` | id | Document and version | by a write |
 | Data | `v` | id | Derived value or error, and version | by a wave |
-| Data | `i` | `@#program/#index/` and [the rest](../crates/executor/src/space/graph/index/rows.rs) | A row of an index, as JSON, and version | by a wave |
+| Data | `i` | `@#program/#index/` and [the rest](../crates/executor/src/index/rows.rs) | A row of an index, as JSON, and version | by a wave |
 | Data | `g` | id | A derived value's or index's inputs, stale mark, and the seq since which it is stuck, if it is. It has a gap if that is before the barrier's last crossing. While the header's count of stale marks is 2^64 − 1, some marks are missing, and all count as stale. | by a wave |
 | Data | `o` | program, length of a trigger's prefix, id | The event ids of a value's gaps that can still be delivered, oldest first | when the last is handled or dismissed, or once the trigger is told of a later change |
 | Data | `a` | id | The seq of its last write. Writes are noted only while a first value that its own program follows is awaited: from its deploy on, or in format 4 once the holder's record of 4 MiB of ids is full. | by a sweep, after the first wave that needs none |

@@ -63,7 +63,7 @@ Reading the sum of a space with 20,000 programs took 20 ms, all its lines 0.4 s,
 
 A holder counts what its programs use, and sends a numbered report every 11 to 13 s and when its lease ends. The leader stores that as one row, without a read, and folds
 some dozens of them into the hour's row. The header has an account for each of the last three leases, and for all of the last two minutes: which reports were taken, and at which seq the lease ended. So a resend
-changes nothing, and the runs of a wave that was lost with its leader do not count. See `executor/space/usage.rs` and `store/rules/usage.rs`.
+changes nothing, and the runs of a wave that was lost with its leader do not count. See `executor/usage.rs` and `store/rules/usage.rs`.
 
 ## How CPU time is counted
 

@@ -144,7 +144,7 @@ A node has one **subscription** to a space's holder for all its watches of queri
 and matches every write against that. It runs those that a write concerns in a line of their own, once for all watchers unless the run reads
 the user, and pushes the results when they have committed. The node asks the leader for the holder once a second, and the holder for how far it has
 pushed. After a gap, a silence or a new lease it subscribes anew. A space with many hands their runs to other threads, with a snapshot
-from its leader, and checks what each has read against what has changed since. See `executor/space/queries/` and `gateway/live/subscriber.rs`.
+from its leader, and checks what each has read against what has changed since. See `executor/watches/` and `gateway/live/subscriber.rs`.
 
 ## Why a watch ends, and what its metrics count
 

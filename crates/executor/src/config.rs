@@ -2,7 +2,7 @@
 
 use tidewell_model::{BootId, Millis, limits};
 
-use crate::WatchRoom;
+use crate::WatchMemory;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -11,7 +11,7 @@ pub struct Config {
     pub lane: u16,
     /// Bytes for all that can be loaded again. What unfinished work rests on may exceed it.
     pub memory_budget: usize,
-    pub watch_room: WatchRoom,
+    pub watch_memory: WatchMemory,
     /// A space with so many different watched queries runs them on other threads. That takes more CPU, as those have no cache.
     pub topics_for_errands: usize,
     /// Documents, ranges and pages that may be on their way from the store at once. Each space
@@ -35,7 +35,7 @@ impl Config {
             boot,
             lane,
             memory_budget: 256 << 20,
-            watch_room: WatchRoom::new(128 << 20),
+            watch_memory: WatchMemory::new(128 << 20),
             topics_for_errands: 100,
             loads_in_flight: 4096,
             derived_bytes: 4 << 20,

@@ -1,6 +1,6 @@
 //! What the spaces of one thread share.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use tidewell_model::caller::{Call, Caller};
 use tidewell_model::feed::Feed;
@@ -12,14 +12,17 @@ use tidewell_model::run::{Runner, Seed};
 use tidewell_model::version::{Version, Versions};
 use tidewell_model::{CodeHash, Message, Millis, Name, NodeId, Now, Seq};
 
-use crate::cache::Chunk;
+use crate::Config;
+use crate::cache::{CellIx, Chunk};
 use crate::codes::Codes;
+use crate::errands::Errand;
+use crate::ids::SpaceId;
 use crate::large_loads::LargeLoads;
 use crate::loader::Batch;
+use crate::memory_line::MemoryLine;
+use crate::portions::Portions;
 use crate::size::{KIB, MIB};
-use crate::space::{BuildLoad, Errand, Readers, Window};
-use crate::stats::WaitMeter;
-use crate::{Config, Stats};
+use crate::stats::{Stats, WaitMeter};
 
 const SHORTAGE_BORNE: usize = 16 * MIB;
 /// The nth batch of loads under way may bring an nth of this, or of a sixteenth of the budget if that is more.
@@ -28,10 +31,13 @@ const LEAST_REPLY: usize = 64 * KIB;
 /// Handlers and the derived values that nobody waits for each have this many, so neither can be crowded out.
 const JOBS_WHEN_SHORT_OF_MEMORY: usize = 16;
 
-/// One opening of one space. Never reused, so a late answer cannot reach a later lease.
-pub type SpaceId = u64;
-/// For a call that goes on after its space has closed.
-pub const NO_SPACE: SpaceId = 0;
+/// A load that an index's build makes round the cache.
+#[derive(Debug)]
+pub struct BuildLoad {
+    pub index: CellIx,
+    pub claim: Weak<()>,
+    pub _under_way: Arc<()>,
+}
 
 /// Why a space called the store.
 #[derive(Debug)]
@@ -72,8 +78,8 @@ pub struct Context {
     /// Of all its spaces, since one may be opened twice in an epoch.
     pub usage_reports: u64,
     pub waits: WaitMeter,
-    pub window: Window,
-    pub readers: Readers,
+    pub portions: Portions,
+    pub memory_line: MemoryLine,
     /// Each batch of loads that is under way has a clone.
     pub batches: Arc<()>,
     pub large_loads: LargeLoads,
@@ -102,8 +108,8 @@ impl Context {
             stats: Stats::default(),
             usage_reports: 0,
             waits: WaitMeter::default(),
-            window: Window::default(),
-            readers: Readers::default(),
+            portions: Portions::default(),
+            memory_line: MemoryLine::default(),
             batches: Arc::default(),
             large_loads: LargeLoads::default(),
             spared_bytes: 0,
@@ -129,7 +135,7 @@ impl Context {
     }
 
     /// Replies cannot be called off once memory has run out, so each has its bound from the start.
-    pub fn room_for_a_reply(&self) -> u32 {
+    pub fn most_reply_bytes(&self) -> u32 {
         let shared = SHARED_BY_REPLIES.max(self.config.memory_budget / 16);
         (shared / Arc::strong_count(&self.batches)).max(LEAST_REPLY).try_into().unwrap_or(u32::MAX)
     }

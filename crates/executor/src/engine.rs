@@ -1,9 +1,9 @@
 //! The runner, and the paused runs of all the thread's spaces.
 //!
-//! Room for paused runs is short, so a blocked one may be dropped to let another start; its job finds
+//! Paused runs have few places, so a blocked one may be dropped to let another start; its job finds
 //! out when it wants to resume, and starts again. The run that has done least goes first. A run that
 //! was only preempted is never dropped, since long runs could then keep each other from ever ending.
-//! While those take all the room, spaces wait for it in a line.
+//! While those take all the places, spaces wait for one in a line.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -11,7 +11,15 @@ use std::collections::{BTreeMap, VecDeque};
 use tidewell_model::Millis;
 use tidewell_model::run::Runner;
 
-use crate::context::SpaceId;
+use crate::ids::SpaceId;
+
+const PREEMPTED: u64 = u64::MAX;
+/// Each paused run has a memory of its own, which falls out of the processor's caches when there are many.
+/// So beyond a few, a run that has read little is not kept.
+const FEW_RUNS: usize = 48;
+const SHORT_RUN: u64 = 64;
+/// How long a free place is kept for a space that may no longer want it.
+const OFFER_LASTS: Millis = 100;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RunKey {
@@ -19,22 +27,14 @@ pub struct RunKey {
     number: Reverse<u64>,
 }
 
-const PREEMPTED: u64 = u64::MAX;
-/// Each paused run has a memory of its own, which falls out of the processor's caches when there are many.
-/// So beyond a few, a run that has read little is not kept.
-const FEW_RUNS: usize = 48;
-const SHORT_RUN: u64 = 64;
-/// How long free room is kept for a space that may no longer want it.
-const OFFER_LASTS: Millis = 100;
-
 pub struct Engine<R: Runner> {
     // Declared first, so that paused runs end before their runner does.
     paused: BTreeMap<RunKey, R::Paused>,
     pub runner: R,
     next_number: u64,
-    /// The spaces that wait for room, and when each last asked.
+    /// The spaces that wait for a place, and when each last asked.
     line: VecDeque<(SpaceId, Millis)>,
-    /// Since when room has been free for the first of them.
+    /// Since when one has been free for the first of them.
     offered_at: Option<Millis>,
 }
 
@@ -49,7 +49,7 @@ impl<R: Runner> Engine<R> {
         if work_done < SHORT_RUN && (self.paused.len() >= FEW_RUNS || self.runner.is_cheap_to_repeat(&run)) {
             return None;
         }
-        self.make_room();
+        self.free_a_place();
         Some(self.keep(run, work_done))
     }
 
@@ -69,8 +69,8 @@ impl<R: Runner> Engine<R> {
     }
 
     /// Whether the space may start a run that can be paused. If not, one that `waits` keeps its place in the line.
-    pub fn take_room(&mut self, space: SpaceId, waits: bool, now: Millis) -> bool {
-        let is_free = self.make_room();
+    pub fn take_place(&mut self, space: SpaceId, waits: bool, now: Millis) -> bool {
+        let is_free = self.free_a_place();
         self.offered_at = (is_free && !self.line.is_empty()).then(|| self.offered_at.unwrap_or(now));
         if let Some(since) = self.offered_at.take_if(|since| now >= *since + OFFER_LASTS) {
             self.line.retain(|(waiter, asked_at)| waits && *waiter == space || *asked_at > since);
@@ -89,8 +89,8 @@ impl<R: Runner> Engine<R> {
         gets_it
     }
 
-    /// False if preempted runs take up all the room.
-    fn make_room(&mut self) -> bool {
+    /// False if preempted runs take up all the places.
+    fn free_a_place(&mut self) -> bool {
         while !self.runner.has_room() {
             match self.paused.first_entry() {
                 Some(cheapest) if cheapest.key().work_done != PREEMPTED => drop(cheapest.remove()),

@@ -12,14 +12,19 @@ use tidewell_model::request::{Refusal, Response};
 use tidewell_model::routing::Route;
 use tidewell_model::run::Runner;
 use tidewell_model::succession::WorkingSet;
-use tidewell_model::trail::{self, Needed};
-use tidewell_model::{BootId, Epoch, HashMap, HashSet, Message, Millis, Name, NodeId, Now, mark};
+use tidewell_model::trail::Needed;
+use tidewell_model::{BootId, Epoch, HashMap, HashSet, Message, Millis, Name, NodeId, Now, mark, trail};
 
-use crate::context::{Context, NO_SPACE, Purpose, SpaceId};
+use crate::Config;
+use crate::context::{Context, Purpose};
 use crate::engine::Engine;
+use crate::errands::{DoneErrand, Errand};
+use crate::ids::{NO_SPACE, SpaceId};
 use crate::rota::{Appetite, Rota};
-use crate::space::{Asker, Ending, Levels, Query, Space, Start};
-use crate::{Config, DoneErrand, Errand, Stats};
+use crate::scheduler::query::{Asker, Query};
+use crate::space::{Ending, Levels, Space};
+use crate::stats::Stats;
+use crate::view::opening::Start;
 
 /// How many cells eviction may look at in one round, while all the thread's spaces wait.
 const EVICTION_VISITS: usize = 2_000;
@@ -168,12 +173,12 @@ impl<R: Runner> Executor<R> {
         while has_work
             && stints < items
             && self.engine.runner.time_spent() < until
-            && slot.space.standing(slot.appetite).is_quick()
+            && slot.space.demand(slot.appetite).is_quick()
         {
             (stints, has_work) = (stints + 1, slot.take_stint(&mut self.cx, &mut self.engine).0);
         }
         if has_work && !std::mem::replace(&mut slot.in_rota, true) {
-            self.rota.join(id, slot.space.standing(slot.appetite), now.mono);
+            self.rota.join(id, slot.space.demand(slot.appetite), now.mono);
         }
         self.account(id);
     }
@@ -209,7 +214,7 @@ impl<R: Runner> Executor<R> {
             let Some(id) = self.ids.get(&set.space) else { continue };
             let docs = (DOCS_PER_COMMIT * (set.activity as usize + 1)).min(most_docs / 4);
             let is_news = |hash: &_| seen.insert(*hash) && self.engine.runner.known_code(hash).is_some();
-            self.slots[id].space.describe(set, docs, is_news);
+            self.slots[id].space.view().describe(set, docs, is_news);
             most_docs -= set.docs.len();
         }
     }
@@ -278,7 +283,7 @@ impl<R: Runner> Executor<R> {
             (slot.in_rota, runs_took) = slot.take_stint(&mut self.cx, &mut self.engine);
             self.rota.charge(runs_took);
             if slot.in_rota {
-                self.rota.join(id, slot.space.standing(slot.appetite), self.cx.now);
+                self.rota.join(id, slot.space.demand(slot.appetite), self.cx.now);
             }
             self.account(id);
         }
@@ -297,7 +302,7 @@ impl<R: Runner> Executor<R> {
         self.evict();
         while let Some((id, batch)) = self.cx.large_loads.next(now.mono) {
             if let Some(slot) = self.slots.get(&id) {
-                slot.space.ask_for_batch(&mut self.cx, batch);
+                slot.space.view().ask_for_batch(&mut self.cx, batch);
             }
         }
         for id in std::mem::take(&mut self.to_flush) {
@@ -419,7 +424,7 @@ impl<R: Runner> Executor<R> {
         trail::follow(slot.space.name());
         tell(&mut slot.space, &mut self.cx);
         if !std::mem::replace(&mut slot.in_rota, true) {
-            self.rota.wake(id, slot.space.standing(slot.appetite), self.cx.now);
+            self.rota.wake(id, slot.space.demand(slot.appetite), self.cx.now);
         }
         self.account(id);
     }
@@ -491,7 +496,7 @@ impl<R: Runner> Executor<R> {
             let finished = slot.space.evict(&mut self.cx, wanted, &mut visits);
             self.hand = id + u64::from(finished);
             if slot.space.can_work(&self.cx) && !std::mem::replace(&mut slot.in_rota, true) {
-                self.rota.join(id, slot.space.standing(slot.appetite), self.cx.now);
+                self.rota.join(id, slot.space.demand(slot.appetite), self.cx.now);
                 // The thread may be about to sleep, until its next tick.
                 self.short_evictions = self.short_evictions.max(1);
             }

@@ -1,4 +1,4 @@
-//! The line of batches whose first document was too large for their part of a thread's room for replies.
+//! The line of batches whose first document was too large for their part of a thread's budget for replies.
 //!
 //! Only a batch that its store has just answered gets here, so a shard that is down holds no place for long.
 
@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 
 use tidewell_model::Millis;
 
-use crate::context::SpaceId;
+use crate::ids::SpaceId;
 use crate::loader::Batch;
 
 const PLACES: usize = 16;

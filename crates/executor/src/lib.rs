@@ -1,27 +1,59 @@
 //! The scheduler: runs the events of the spaces whose leases it holds, and commits them in waves.
 //!
 //! It does no I/O. A driver hands one [`Executor`] its messages and ticks, lets it work, and sends
-//! what it flushes. To follow an event, read `space/mod.rs` and the modules in the order it lists them.
+//! what it flushes. To follow an event, read `space/mod.rs` and the five files that it lists.
+//!
+//! A module uses only those of its own group below, and of earlier ones. `tests/imports.rs` holds the crate to that.
 
+// What depends on no space.
 mod cache;
 mod codes;
 mod config;
-mod context;
 mod engine;
-mod executor;
+mod errands;
+mod footprint;
+mod ids;
+mod index;
 mod large_loads;
 mod loader;
+mod memory_line;
 mod party;
+mod portions;
 mod rota;
 mod size;
-mod space;
 mod stats;
+mod watch_memory;
+
+// What the spaces of a thread share.
+mod context;
+
+// The parts of a space.
+mod lease;
+
+mod view;
+
+mod gate;
+mod scheduler;
+mod usage;
+
+mod commit;
+mod contention;
+mod watches;
+
+mod graph;
+
+mod reads;
+
+// The steps that join them.
+mod space;
+
+mod executor;
+
 #[cfg(feature = "testing")]
 pub mod testing;
-mod watch_room;
 
 pub use config::Config;
+pub use errands::{DoneErrand, Errand};
 pub use executor::Executor;
-pub use space::{DoneErrand, Errand};
 pub use stats::Stats;
-pub use watch_room::WatchRoom;
+pub use watch_memory::WatchMemory;

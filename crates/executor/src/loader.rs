@@ -1,6 +1,6 @@
 //! A space's loads, from the first wish to the answer: each asked once, the most pressing first.
 //!
-//! Where that order leaves a program no room, it has a few places of its own.
+//! Where that order leaves a program out, it has a few places of its own.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
@@ -13,7 +13,7 @@ use tidewell_model::{CodeHash, DocId, HashMap, Millis, Name, Seq, backoff};
 
 use crate::cache::{CellIx, JobId};
 use crate::party::Party;
-use crate::size::room_for;
+use crate::size::capacity_for;
 
 const FIRST_RETRY: Millis = 10;
 const MAX_RETRY: Millis = 500;
@@ -176,9 +176,9 @@ impl Loader {
     }
 
     pub fn shrink(&mut self) {
-        self.pending.shrink_to(room_for(self.pending.len()));
-        self.queue.shrink_to(room_for(self.queue.len()));
-        self.reads.shrink_to(room_for(self.reads.len()));
+        self.pending.shrink_to(capacity_for(self.pending.len()));
+        self.queue.shrink_to(capacity_for(self.queue.len()));
+        self.reads.shrink_to(capacity_for(self.reads.len()));
     }
 
     pub fn is_empty(&self) -> bool {
@@ -201,12 +201,12 @@ impl Loader {
         self.pending.get(want).map_or(&[], |pending| &pending.waiters)
     }
 
-    /// The next load to send. Without room, only one that the whole space waits for.
-    pub fn next(&mut self, has_room: bool) -> Option<Want> {
+    /// The next load to send. At the cap, only one that the whole space waits for.
+    pub fn next(&mut self, is_below_cap: bool) -> Option<Want> {
         loop {
             let is_read = match self.queue.peek().map(|Reverse((priority, ..))| priority) {
                 Some(Priority::Space) => false,
-                _ if !has_room => return None,
+                _ if !is_below_cap => return None,
                 Some(Priority::Blocking(_)) if self.last_was_read => false,
                 _ => !self.reads.is_empty(),
             };
@@ -229,8 +229,8 @@ impl Loader {
     }
 
     /// As [`Self::next`], of the loads whose wait after an outage is over.
-    pub fn next_retry(&mut self, now: Millis, has_room: bool) -> Option<Want> {
-        let queues = &mut self.retries[..1 + usize::from(has_room)];
+    pub fn next_retry(&mut self, now: Millis, is_below_cap: bool) -> Option<Want> {
+        let queues = &mut self.retries[..1 + usize::from(is_below_cap)];
         let due = queues.iter_mut().filter_map(BTreeMap::first_entry).find(|entry| entry.key().0 <= now)?;
         let want = due.remove();
         self.leave_line(&want);
@@ -271,7 +271,7 @@ impl Loader {
         }
     }
 
-    /// Puts back a load that its batch's reply had no room for.
+    /// Puts back a load that did not fit its batch's reply.
     pub fn requeue(&mut self, want: Want) {
         let (priority, _) = self.join_line(&want, 0);
         self.enqueue(want, priority);

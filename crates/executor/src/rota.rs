@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use tidewell_model::Millis;
 
-use crate::context::SpaceId;
+use crate::ids::SpaceId;
 
 /// A space is set back by one pass for each such time that a stint of its takes.
 const STINT_PER_PASS: Duration = Duration::from_micros(500);
@@ -44,13 +44,13 @@ impl Appetite {
 
 /// What a space is like when it gets in line.
 #[derive(Clone, Copy, Default)]
-pub struct Standing {
+pub struct Demand {
     pub appetite: Appetite,
     /// Its events that have yet to start, or wait for their derived values, if they are to count.
     pub backlog: usize,
 }
 
-impl Standing {
+impl Demand {
     pub fn is_quick(&self) -> bool {
         self.appetite.0 < STINT_PER_PASS
     }
@@ -81,14 +81,14 @@ pub struct Rota {
 
 impl Rota {
     /// For a space that has been told something. An event may need one stint to run, and one for its wave.
-    pub fn wake(&mut self, space: SpaceId, standing: Standing, now: Millis) {
-        if standing.is_quick() {
-            self.owed += standing.appetite.0.max(SHORTEST_STINT) * if standing.backlog > 0 { 2 } else { 1 };
+    pub fn wake(&mut self, space: SpaceId, demand: Demand, now: Millis) {
+        if demand.is_quick() {
+            self.owed += demand.appetite.0.max(SHORTEST_STINT) * if demand.backlog > 0 { 2 } else { 1 };
         }
-        self.join(space, standing, now);
+        self.join(space, demand, now);
     }
 
-    pub fn join(&mut self, space: SpaceId, Standing { appetite, backlog }: Standing, now: Millis) {
+    pub fn join(&mut self, space: SpaceId, Demand { appetite, backlog }: Demand, now: Millis) {
         let (length, backlog) =
             (appetite.0.max(SHORTEST_STINT), backlog.saturating_sub(1).min(LONGEST_BACKLOG) as u32);
         (self.pass, self.backlog) = (self.pass + length, self.backlog + backlog);
@@ -140,21 +140,19 @@ mod tests {
     const SLICE: u64 = 2_000;
     const SPAN: u64 = 10_000_000;
 
-    fn standing(stint: u64, backlog: usize) -> Standing {
-        Standing { appetite: Appetite(Duration::from_micros(stint)), backlog }
+    fn demand(stint: u64, backlog: usize) -> Demand {
+        Demand { appetite: Appetite(Duration::from_micros(stint)), backlog }
     }
 
     /// Runs spaces that always want more, with these stints and backlogs, while other spaces get one event each, `gap` apart,
     /// of which at most 500 wait. Gives the longest wait of those, and what each of the first got. Times are in microseconds.
     fn contest(hungry: &[(u64, usize)], gap: u64) -> (u64, Vec<u64>) {
         let (mut rota, mut arrivals, mut got) = (Rota::default(), BTreeMap::new(), vec![0; hungry.len()]);
-        (0..)
-            .zip(hungry)
-            .for_each(|(space, &(stint, backlog))| rota.join(space, standing(stint, backlog), 0));
+        (0..).zip(hungry).for_each(|(space, &(stint, backlog))| rota.join(space, demand(stint, backlog), 0));
         let (mut now, mut next_arrival, mut longest_wait) = (0, SPAN / 10, 0);
         while now < SPAN {
             while next_arrival <= now && arrivals.len() < 500 {
-                rota.join(next_arrival, standing(EVENT, 1), 0);
+                rota.join(next_arrival, demand(EVENT, 1), 0);
                 arrivals.insert(next_arrival, next_arrival);
                 next_arrival += gap;
             }
@@ -166,7 +164,7 @@ mod tests {
                 longest_wait = longest_wait.max(now - arrival);
             } else {
                 got[space as usize] += if now > SPAN / 10 { stint } else { 0 };
-                rota.join(space, standing(stint, backlog), 0);
+                rota.join(space, demand(stint, backlog), 0);
             }
         }
         (longest_wait, got)

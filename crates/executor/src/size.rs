@@ -14,8 +14,8 @@ pub const MIB: usize = 1024 * KIB;
 /// For the names and numbers of a record.
 const RECORD: usize = 256;
 
-/// The room that a table of `len` items keeps when it shrinks, so that steady work need not grow it again.
-pub fn room_for(len: usize) -> usize {
+/// The capacity that a table of `len` items keeps when it shrinks, so that steady work need not grow it again.
+pub fn capacity_for(len: usize) -> usize {
     2 * len + 4
 }
 

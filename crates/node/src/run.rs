@@ -288,7 +288,7 @@ impl Node {
         let lanes = Lanes::new(self.boot, self.clock, self.lane_count(), &inbox_room);
         let executor = tidewell_executor::Config {
             memory_budget: for_executor / 2,
-            watch_room: tidewell_executor::WatchRoom::new(for_executor / 4),
+            watch_memory: tidewell_executor::WatchMemory::new(for_executor / 4),
             ..tidewell_executor::Config::new(self.boot, 0)
         };
         let mut jobs = lanes::Jobs {

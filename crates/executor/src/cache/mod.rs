@@ -7,6 +7,8 @@
 
 mod cell;
 mod cells;
+pub mod downstream;
+pub mod listing;
 mod range_readers;
 mod readers;
 pub mod span;

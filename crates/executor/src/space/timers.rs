@@ -2,7 +2,8 @@
 
 use tidewell_model::Millis;
 
-use super::{IDLE_UNDER_PRESSURE, Space};
+use super::Space;
+use super::life::IDLE_UNDER_PRESSURE;
 use crate::context::Context;
 
 #[derive(Clone, Copy)]
@@ -36,14 +37,14 @@ impl Space {
     fn due_at(&self, cx: &Context, wakeup: Wakeup) -> Option<Millis> {
         match wakeup {
             Wakeup::Repair => self.view.repair_at(),
-            Wakeup::Wave => self.committer.waves().next_timer(),
-            Wakeup::Contention => self.committer.contention().next_timer(),
+            Wakeup::Wave => self.waves.next_timer(),
+            Wakeup::Contention => self.contention.next_timer(&self.scheduler),
             Wakeup::Rest => self.scheduler.next_rest_ends_at(),
-            Wakeup::Query => self.queries.next_deadline(),
-            Wakeup::Watches => self.next_timer_of_watches(cx),
+            Wakeup::Query => self.reads.next_deadline(),
+            Wakeup::Watches => self.watches.next_timer_of_watches(&self.view, &self.scheduler, cx),
             Wakeup::Stuck => self.graph.retry_at(),
             Wakeup::Patience => self.graph.followers().patience_ends_at,
-            Wakeup::Load => self.view.loader().next_retry_at(),
+            Wakeup::Load => self.view.loader.next_retry_at(),
             Wakeup::Rerun => self.scheduler.next_rerun_at(),
             Wakeup::Usage => self.tally.due_at(),
             Wakeup::Idle => Some(self.last_active.saturating_add(self.idle_after(cx))),
@@ -55,18 +56,18 @@ impl Space {
         for wakeup in WAKEUPS {
             let is_due = self.due_at(cx, wakeup).is_some_and(|at| at <= cx.now);
             match wakeup {
-                Wakeup::Repair => self.repair_if_due(cx.now),
+                Wakeup::Repair => self.view.repair_if_due(cx.now),
                 Wakeup::Wave => self.resend_wave_if_due(cx),
                 Wakeup::Contention => {
-                    self.lift_shields(cx.now);
-                    self.prolong_turn_if_due(cx);
+                    self.contention.lift_shields(&self.view, &mut self.scheduler, cx.now);
+                    self.contention.prolong_turn_if_due(&self.view, &self.scheduler, cx);
                 }
-                Wakeup::Rest => self.end_rests(cx.now),
-                Wakeup::Query => self.drop_abandoned_queries(cx),
-                Wakeup::Watches => self.on_timer_of_watches(cx),
+                Wakeup::Rest => self.scheduler.end_rests(cx.now),
+                Wakeup::Query => self.answerer().drop_abandoned_queries(cx),
+                Wakeup::Watches => self.watches.on_timer_of_watches(&self.view, cx),
                 Wakeup::Stuck if is_due => self.graph.probe_stuck_nodes(&mut self.view),
-                Wakeup::Patience if is_due => self.go_on_without_slow_values(cx.now),
-                Wakeup::Usage if is_due => self.report_usage_if_old(cx),
+                Wakeup::Patience if is_due => self.deriver().go_on_without_slow_values(cx.now),
+                Wakeup::Usage if is_due => self.tally.report_usage_if_old(&self.view, cx),
                 Wakeup::Idle if is_due => {
                     self.last_active = cx.now;
                     self.release_if_idle(cx);

@@ -1,6 +1,6 @@
 //! How often watched queries run, and who waits for them. `random` checks what they answer.
 
-use tidewell_executor::{Config, WatchRoom};
+use tidewell_executor::{Config, WatchMemory};
 use tidewell_model::index::{Ask, Key, Page};
 use tidewell_model::request::{LoadFault, QueryCall, Request, Selection};
 use tidewell_model::subscription::WINDOW_BYTES;
@@ -252,7 +252,7 @@ fn all_watches_get_an_error_when_their_value_or_index_cannot_catch_up() {
 
 #[test]
 fn watches_beyond_the_room_are_refused_and_the_others_go_on() {
-    let executor = Config { watch_room: WatchRoom::new(50_000), ..Config::new(0, 0) };
+    let executor = Config { watch_memory: WatchMemory::new(50_000), ..Config::new(0, 0) };
     let (mut world, mut watchers) = (World::new(Setup { executor, ..Setup::default() }), Watchers::default());
     world.deploy_plain(&["p"]);
     for n in 0..100 {
@@ -270,7 +270,7 @@ fn watches_beyond_the_room_are_refused_and_the_others_go_on() {
 
 /// Adds watches up to the first that is refused, which then leaves.
 fn full_room() -> (World, Watchers) {
-    let executor = Config { watch_room: WatchRoom::new(50_000), ..Config::new(0, 0) };
+    let executor = Config { watch_memory: WatchMemory::new(50_000), ..Config::new(0, 0) };
     let (mut world, mut watchers) = (World::new(Setup { executor, ..Setup::default() }), Watchers::default());
     world.deploy_plain(&["p"]);
     for n in 0..100 {

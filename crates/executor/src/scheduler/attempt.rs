@@ -1,0 +1,171 @@
+//! What a job has read and written since it last started from nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidewell_model::bounds::CpuMs;
+use tidewell_model::ids::INDEX_ROWS;
+use tidewell_model::wave::{DerivedValue, IdRange};
+use tidewell_model::{DocId, EventError, EventErrorCode, HashMap, HashSet, Json, Name, limits};
+
+use crate::cache::span::{Span, SpanSet};
+use crate::cache::{Cache, CellIx, Edge, JobId};
+use crate::footprint::Footprint;
+use crate::size::Size;
+
+/// What a job has read and written since it last started from nothing. All of it is still true of the
+/// view, so a run that was dropped for lack of room does the same again, and the attempt goes on.
+#[derive(Default)]
+pub struct Attempt {
+    pub reads: Vec<Edge>,
+    pub programs: Vec<Name>,
+    pub value_bytes: usize,
+    pub id_bytes: usize,
+    /// The cells that are in `value_bytes`, from the first listing on. Until then they are those of `reads`.
+    pub counted: Option<HashSet<CellIx>>,
+    pub writes: BTreeMap<DocId, Option<Json>>,
+    pub write_count: u32,
+    /// Where listings over those writes have found no document, so that the next need not pass the same deletions.
+    pub found_empty: SpanSet,
+    pub overlay: Option<Box<Overlay>>,
+    /// For all the runs of its overlay together.
+    pub cpu_ms: CpuMs,
+    /// It has evaluated a value privately that it might have shared, had that been current.
+    pub evaluated_stale: bool,
+    pub indexing: Option<Box<Indexing>>,
+    /// What a program's query has given.
+    pub outcome: Option<DerivedValue>,
+    pub has_read_user: bool,
+}
+
+impl Attempt {
+    pub fn indexing(&mut self) -> &mut Indexing {
+        self.indexing.get_or_insert_default()
+    }
+
+    /// What it has written of documents, or for such an id or prefix, of indexes' rows.
+    pub(super) fn own(&mut self, id_or_prefix: &str) -> &BTreeMap<DocId, Option<Json>> {
+        if id_or_prefix.starts_with(INDEX_ROWS) { &self.indexing().rows } else { &self.writes }
+    }
+
+    pub(super) fn found_empty_under(&mut self, prefix: &str) -> &mut SpanSet {
+        if prefix.starts_with(INDEX_ROWS) { &mut self.indexing().found_empty } else { &mut self.found_empty }
+    }
+
+    /// For a run that starts again.
+    pub fn forget_writes(&mut self) {
+        (self.writes, self.write_count, self.found_empty) = Default::default();
+        self.overlay.iter_mut().for_each(|overlay| overlay.affected_at = None);
+        self.indexing.iter_mut().for_each(|indexing| indexing.forget_writes());
+    }
+
+    pub fn remember(&mut self, cell: CellIx, value: DerivedValue) {
+        self.value_bytes += value.size();
+        self.overlay.get_or_insert_default().values.insert((self.write_count, cell), value);
+    }
+
+    /// The limit that it has gone over, if any.
+    pub fn exceeded(&self, stores_inputs: bool) -> Option<EventError> {
+        let private_cpu = self.overlay.as_ref().map_or(0, |overlay| overlay.cpu.as_millis());
+        if private_cpu > self.cpu_ms.get().into() {
+            let message = format!(
+                "the run exceeded its limit of {} ms of CPU time for derived values and indexes over its own writes",
+                self.cpu_ms.get()
+            );
+            return Some(EventError::new(EventErrorCode::LimitExceeded, message));
+        }
+        let limit = if self.value_bytes > limits::RUN_READ_BYTES {
+            format!("{} bytes of values", limits::RUN_READ_BYTES)
+        } else if stores_inputs && self.id_bytes > limits::DERIVED_INPUT_BYTES {
+            format!("{} bytes of ids for a derived value", limits::DERIVED_INPUT_BYTES)
+        } else {
+            return None;
+        };
+        Some(over_limit(&limit))
+    }
+
+    /// For an attempt that is over.
+    pub fn take_footprint(&mut self, cache: &mut Cache) -> Footprint {
+        Footprint::of(std::mem::take(&mut self.programs), &self.reads, cache)
+    }
+}
+
+/// The derived values as a handler's own writes make them.
+#[derive(Default)]
+pub struct Overlay {
+    /// By the number of writes that they follow.
+    pub values: HashMap<(u32, CellIx), DerivedValue>,
+    pub jobs: BTreeMap<CellIx, JobId>,
+    /// How many of those jobs' runs have ended, and their CPU time.
+    pub runs: u64,
+    pub cpu: Duration,
+    /// The nodes downstream of the writes, apart from those that are `unwalked`, and the graph version that this is for.
+    pub affected: HashSet<CellIx>,
+    pub affected_at: Option<u64>,
+    pub unwalked: BTreeSet<DocId>,
+}
+
+/// The part of an attempt that is about indexes.
+#[derive(Default)]
+pub struct Indexing {
+    /// What an index's functions have made of a document's value. A run that starts again needs them again.
+    pub entries: HashMap<(CellIx, DocId, Json), Option<Json>>,
+    /// The rows that the attempt has changed.
+    pub rows: BTreeMap<DocId, Option<Json>>,
+    /// Where listings over those have found none.
+    pub found_empty: SpanSet,
+    /// For each index that it has read, its prefix, and the own writes that those rows do not show yet.
+    pub unseen: BTreeMap<CellIx, (IdRange, BTreeSet<DocId>)>,
+    pub batch: Option<IndexBatch>,
+}
+
+impl Indexing {
+    pub fn on_write(&mut self, id: &DocId) {
+        let covering = self.unseen.values_mut().filter(|(range, _)| range.contains(id));
+        covering.for_each(|(_, ids)| _ = ids.insert(id.clone()));
+    }
+
+    pub(super) fn change_row(&mut self, id: DocId, row: Option<Json>) {
+        if row.is_some() {
+            self.found_empty.remove(&id);
+        }
+        self.rows.insert(id, row);
+    }
+
+    pub fn forget_writes(&mut self) {
+        (self.rows, self.found_empty, self.unseen) = Default::default();
+    }
+
+    /// `None` if it has yet to be made.
+    pub fn entry(&self, index: CellIx, (id, value): &(DocId, Option<Json>)) -> Option<(DocId, Option<Json>)> {
+        let Some(value) = value else { return Some((id.clone(), None)) };
+        Some((id.clone(), self.entries.get(&(index, id.clone(), value.clone()))?.clone()))
+    }
+}
+
+#[derive(Clone)]
+pub struct IndexBatch {
+    pub docs: Vec<(DocId, Option<Json>)>,
+    pub is_last: bool,
+    /// Any write under the prefix spoils it, so that in the end the writers give way.
+    pub is_racing: bool,
+}
+
+/// Where eviction spares a job's listings, and every new document with them.
+#[derive(Default)]
+pub struct HeldSpans {
+    /// Each as far as its limit took it.
+    pub listed: BTreeSet<Span>,
+    /// Those that wait for a load, so that their ends are not known yet.
+    pub loading: BTreeSet<Span>,
+}
+
+impl HeldSpans {
+    pub fn iter(&self) -> impl Iterator<Item = &Span> {
+        self.listed.iter().chain(&self.loading)
+    }
+}
+
+pub(super) fn over_limit(limit: &str) -> EventError {
+    EventError::new(EventErrorCode::LimitExceeded, format!("the run read more than the limit of {limit}"))
+}

@@ -1,0 +1,175 @@
+//! A space's jobs: which exist, which are ready, and what the others wait for.
+//!
+//! Events wait in the `queue`. A `job` is begun work, with an `attempt` whose reads the `host` answers; `life` starts, spoils and ends it, and `wait`
+//! parks it. `next` picks the one to take a step, by the `pace`. `long` has the line of long handlers, `reruns` that of watched queries,
+//! and `lead` says whose readers go first. `resting` and `spare` put work off, `shields` protects it, and `holdings` bounds what it keeps in memory.
+
+pub mod attempt;
+mod holdings;
+pub mod host;
+mod inspect;
+pub mod job;
+mod lead;
+mod life;
+pub mod long;
+mod neighbours;
+mod next;
+mod pace;
+mod patron;
+pub mod query;
+pub mod queue;
+pub mod reruns;
+pub mod resting;
+pub mod seeds;
+pub mod shields;
+pub mod slice;
+mod spare;
+mod stale;
+mod wait;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::{Index, IndexMut};
+
+use tidewell_model::Millis;
+use tidewell_model::trail::Needed;
+
+use crate::cache::JobId;
+use crate::context::Context;
+use crate::engine::RunKey;
+use crate::stats::Stats;
+use job::Job;
+
+#[derive(Default)]
+pub struct Scheduler {
+    /// It guards its own state, and the feed fills it.
+    pub queue: queue::Queue,
+    jobs: BTreeMap<JobId, Box<Job>>,
+    last_job: JobId,
+    /// Ready jobs that may write, and those that only read, which go first.
+    ready_writers: VecDeque<JobId>,
+    ready_readers: VecDeque<JobId>,
+    lead: lead::Lead,
+    long: long::LongRuns,
+    reruns: reruns::Reruns,
+    /// Those of them whose runs used up a time slice.
+    preempted: VecDeque<JobId>,
+    resting: resting::Resting,
+    set_aside: holdings::SetAside,
+    pub pace: pace::Pace,
+    /// The jobs that writers give way to, by until when.
+    shields: BTreeSet<(Millis, JobId)>,
+    /// The job that only reads for which the space's turn waits.
+    pub favourite: Option<JobId>,
+    /// The derived values' jobs that were started though nobody waited for them.
+    unasked: BTreeSet<JobId>,
+    /// Those that the space has taken on and not answered, with a job or without.
+    pub client_reads: usize,
+    no_neighbours_until: Millis,
+    portion: spare::Portion,
+    /// About the greatest age of the events that it has lately started.
+    arrears: Millis,
+    dropped_runs: Vec<RunKey>,
+    withdrawn_runs: u64,
+    uncounted_loads: u64,
+    /// The next wave takes it.
+    pub effort: tidewell_model::wave::Effort,
+}
+
+impl Index<JobId> for Scheduler {
+    type Output = Job;
+
+    fn index(&self, id: JobId) -> &Job {
+        &self.jobs[&id]
+    }
+}
+
+impl IndexMut<JobId> for Scheduler {
+    fn index_mut(&mut self, id: JobId) -> &mut Job {
+        self.get_mut(id).expect("the job has not ended")
+    }
+}
+
+impl Scheduler {
+    pub fn jobs(&self) -> impl ExactSizeIterator<Item = &Job> {
+        self.jobs.values().map(Box::as_ref)
+    }
+
+    pub fn get(&self, id: JobId) -> Option<&Job> {
+        self.jobs.get(&id).map(Box::as_ref)
+    }
+
+    pub fn get_mut(&mut self, id: JobId) -> Option<&mut Job> {
+        self.jobs.get_mut(&id).map(Box::as_mut)
+    }
+
+    pub fn last_job(&self) -> JobId {
+        self.last_job
+    }
+
+    pub fn ready_writers(&self) -> usize {
+        self.ready_writers.len() + self.long.ready.len()
+    }
+
+    pub fn has_short_writer_ready(&self) -> bool {
+        !self.ready_writers.is_empty()
+    }
+
+    pub fn ready_readers(&self) -> usize {
+        self.ready_readers.len()
+    }
+
+    pub fn is_preempted(&self, id: JobId) -> bool {
+        self.preempted.contains(&id)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.jobs.is_empty() && self.queue.is_empty()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.queue.bytes() + self.queue.table_bytes() + self.jobs.len() * size_of::<Job>()
+    }
+
+    pub fn leave_trail(&self) {
+        Needed::BySpace.note_parts(&self.jobs, 192);
+        Needed::BySpace.note_parts(&self.unasked, 104);
+        Needed::BySpace.note_parts(&self.ready_writers, 32);
+        Needed::BySpace.note_parts(&self.ready_readers, 32);
+    }
+
+    pub fn count_withdrawn(&mut self, runs: u64) {
+        self.withdrawn_runs += runs;
+    }
+
+    /// Gives a ready reader this position in its line, unless it is further ahead.
+    pub fn move_up(&mut self, id: JobId, to: usize) {
+        let last = (self.ready_readers.back() == Some(&id)).then(|| self.ready_readers.len() - 1);
+        if let Some(at) = last.or_else(|| self.ready_readers.iter().position(|other| *other == id)) {
+            self.ready_readers.remove(at);
+            self.ready_readers.insert(to.min(at), id);
+        }
+    }
+
+    /// The paused runs that no job will resume.
+    pub fn take_dropped_runs(&mut self) -> impl Iterator<Item = RunKey> + '_ {
+        self.dropped_runs.drain(..)
+    }
+
+    pub fn jobs_where(&self, test: impl Fn(&Job) -> bool) -> Vec<JobId> {
+        self.jobs.iter().filter(|(_, job)| test(job)).map(|(id, _)| *id).collect()
+    }
+
+    /// Moves what it has counted into the thread's totals.
+    pub fn hand_in_counts(&mut self, stats: &mut Stats) {
+        stats.withdrawn_runs += std::mem::take(&mut self.withdrawn_runs);
+        stats.loads += std::mem::take(&mut self.uncounted_loads);
+    }
+
+    pub fn count_as_unasked(&mut self, id: JobId) {
+        self.unasked.insert(id);
+    }
+
+    pub fn may_add_unasked(&self, cx: &Context) -> bool {
+        cx.may_add_a_job(self.unasked.len())
+    }
+}

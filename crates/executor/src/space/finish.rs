@@ -1,0 +1,182 @@
+//! The end of a run: a handler's goes into the journal, a derived value's into the graph, and a query's to its asker.
+
+use tidewell_model::EventError;
+use tidewell_model::run::RunOutput;
+use tidewell_model::wave::Handled;
+
+use super::Space;
+use crate::cache::JobId;
+use crate::commit::journal::Run;
+use crate::context::Context;
+use crate::scheduler::job::Task;
+use crate::scheduler::resting::rest_after;
+use crate::scheduler::seeds::seed_to_keep;
+use crate::scheduler::shields::Cause;
+use crate::size::Size;
+
+const CELLS_IN_A_TRAIL: usize = 6;
+
+pub(super) fn failed(error: EventError) -> RunOutput {
+    RunOutput { outcome: Err(Box::new(error)), effects: Vec::new(), logs: Vec::new() }
+}
+
+impl Space {
+    pub fn finish(&mut self, cx: &mut Context, id: JobId, mut output: RunOutput) {
+        if let Some(index) = self.scheduler.index_of(&self.view, id) {
+            return self.deriver().on_entries(id, index, output.outcome);
+        }
+        match self.scheduler[id].task {
+            Task::Handle(_) => {
+                output
+                    .effects
+                    .iter_mut()
+                    .for_each(|it| it.settle_tenant(&self.view.lease.name, cx.cluster_version));
+                self.finish_handler(cx, id, output);
+                self.withdraw_latecomer(cx);
+            }
+            Task::Derive(_)
+                if self.graph.outgrows_room(&self.view, &self.scheduler, cx, id, &output.outcome) =>
+            {
+                self.fail_for_room(cx, id)
+            }
+            Task::Derive(cell) => {
+                if self.deriver().puts_value_off(id, &output.outcome) {
+                    return;
+                }
+                self.contention.note_slow_value(
+                    &self.view,
+                    &self.scheduler,
+                    id,
+                    cell,
+                    &output.outcome,
+                    cx.now,
+                );
+                let mut job = self.scheduler.remove_job(&mut self.view, id);
+                let mut inputs = std::mem::take(&mut job.attempt.reads);
+                let value = self.view.judge(cx, cell, output.outcome, &mut inputs);
+                self.deriver().set_derived(cell, value, inputs, output.logs);
+                self.view.cache.leave_trail(cell);
+                self.view.node(cell).rests_until = rest_after(&job, cx.now);
+                self.deriver().mark_clean(cell);
+                self.scheduler.hand_over(*job);
+            }
+            Task::Private { owner, cell } => {
+                let job = self.scheduler.remove_job(&mut self.view, id);
+                let mut inputs = Vec::new();
+                let value = self.view.judge(cx, cell, output.outcome, &mut inputs);
+                inputs.iter().for_each(|edge| _ = self.host(owner).try_record(edge));
+                self.scheduler[owner].attempt.remember(cell, value);
+                self.scheduler.wake_all(job.waiters);
+            }
+            Task::Answer(_) => {
+                if let Err(lacks) = self.answerer().finish_query(cx, id, output.outcome) {
+                    self.on_blocked(cx, id, lacks);
+                }
+            }
+        }
+    }
+
+    fn finish_handler(&mut self, cx: &mut Context, id: JobId, mut output: RunOutput) {
+        let lack = output.outcome.as_ref().err().and_then(|error| self.graph.lack_behind(error));
+        let lacked_room = self.quota.fail_if_full(&self.scheduler, id, &mut output) || lack.is_some();
+        self.quota.fail_if_over_share(&self.view, &self.scheduler, cx.now, id, &mut output);
+        if self.quota.rests_for_disk(&mut self.view, &mut self.scheduler, cx.now, id, &output, lack) {
+            return self.scheduler.count_withdrawn(1);
+        }
+        if output.outcome.is_ok()
+            && (self.scheduler.yields_to_starved(&mut self.view, id)
+                || !self.quota.check_quota(
+                    &mut self.view,
+                    &mut self.scheduler,
+                    &self.journal,
+                    cx,
+                    id,
+                    &mut output,
+                ))
+        {
+            self.scheduler.count_withdrawn(1);
+            return;
+        }
+        self.scheduler.repay_writers(id, &output.outcome, cx.now);
+        let has_run_long = self.scheduler.runs_long(id);
+        let cpu = self.scheduler[id].cpu();
+        let mut job = self.scheduler.remove_job(&mut self.view, id);
+        let has_new_seed = job.has_new_seed();
+        let Task::Handle(event) = job.task else { unreachable!("the job is a handler's") };
+        output.effects.extend((has_new_seed && output.outcome.is_err()).then(|| seed_to_keep(cx, &event)));
+        let footprint = job.attempt.take_footprint(&mut self.view.cache);
+        let has_output =
+            output.outcome.is_ok() && !(job.attempt.writes.is_empty() && output.effects.is_empty());
+        let nearer_cause = has_output
+            .then(|| {
+                self.journal.causes.nearer(
+                    &event,
+                    &footprint,
+                    job.attempt.writes.keys().next(),
+                    &self.view.cache,
+                )
+            })
+            .flatten();
+        let hops = nearer_cause.unwrap_or(event.hops);
+        let handled = Handled {
+            seq: event.seq,
+            outcome: output.outcome,
+            effects: output.effects,
+            logs: output.logs,
+            nearer_cause,
+            was_parked: self.scheduler.queue.was_parked(&event.program, cx.now),
+            lacked_room,
+        };
+        let mut size = handled.size() + footprint.size();
+        if handled.outcome.is_err() || event.reply_to.is_some() {
+            // The store copies the payload into a failure, and the context into a reply.
+            size += event.size();
+        }
+        let (mut writes, mut changed) = (Vec::new(), Vec::new());
+        for write in job.attempt.writes.into_iter().filter(|_| handled.outcome.is_ok()) {
+            size += write.size();
+            let ix = self.view.cache.intern(&write.0);
+            changed.extend(self.journal.lay_over(&mut self.view, ix, write.1.clone(), hops));
+            self.graph.witness_write(&write.0, write.1.is_none(), self.view.seq() + 1);
+            writes.push((ix, write.1));
+        }
+        self.deriver().disturb_all(changed, Cause::Run { hops });
+        footprint.cells().iter().take(CELLS_IN_A_TRAIL).for_each(|&ix| self.view.cache.leave_trail(ix));
+        self.scheduler.charge_to_portion(&mut self.view, cx, &event, handled.effects.len() + writes.len());
+        self.scheduler.note_own_sends(&self.view.lease.name, &event, &handled.effects);
+        self.scheduler.queue.on_finished(
+            &event.program,
+            (job.has_waited || has_run_long).then_some(cx.now),
+            cpu,
+        );
+
+        // Direct writes are held until no run is ready.
+        if job.has_waited && !self.contention.wants_or_holds_turn() {
+            self.scheduler.follow_up(&mut self.view, cx, &event.program);
+        }
+        self.journal.add(Run {
+            has_new_seed,
+            event,
+            footprint,
+            writes,
+            handled,
+            hops,
+            losses: job.losses,
+            cpu: job.run_cpu,
+            size,
+        });
+        self.scheduler.wake_all(job.waiters);
+    }
+
+    /// For a run that has ended. A handler's time counts only once it commits, so not at all if it must run again.
+    pub(super) fn count_cpu_of(&mut self, cx: &Context, id: JobId) {
+        let program = match &self.scheduler[id].task {
+            Task::Handle(_) => return,
+            Task::Derive(cell) | Task::Private { cell, .. } => Some(self.view.names_of(*cell).0),
+            Task::Answer(query) => query.program().cloned(),
+        };
+        program
+            .into_iter()
+            .for_each(|program| self.tally.count_cpu(&self.view, cx, program, self.scheduler[id].run_cpu));
+    }
+}

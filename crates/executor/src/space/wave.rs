@@ -1,0 +1,242 @@
+//! Cuts a wave from the journal and the graph, sends it, and acts on its fate.
+
+use std::sync::Arc;
+
+use tidewell_model::request::Request;
+use tidewell_model::wave::{Lack, Verdict, Wave, WaveFate};
+use tidewell_model::{Millis, Seq, mark};
+
+use super::{Ending, Space};
+use crate::commit::waves::{Flight, MARKS_LINGER};
+use crate::context::{Context, Purpose};
+use crate::footprint::Footprint;
+use crate::graph::large_values::too_many_triggers;
+use crate::graph::ledger::{CutLimits, DerivedPart};
+use crate::reads::ANSWER_BYTES;
+use crate::view::opening::Start;
+
+impl Space {
+    pub(super) fn has_wave_work(&self, cx: &Context) -> bool {
+        let marks_to_time = self.graph.has_unsent() && self.waves.is_quiet();
+        let to_derive = self.graph.has_outdated() && self.scheduler.may_add_unasked(cx);
+        self.must_send_wave(cx.now) || to_derive || marks_to_time
+    }
+
+    /// Whether there is something that should not wait for a later wave.
+    fn must_send_wave(&self, now: Millis) -> bool {
+        !self.journal.open().is_empty()
+            || self.reads.has_parked()
+            || self.contention.holds_turn()
+            || self.graph.followers().has_a_value_to_catch
+            || self.graph.needs_wave()
+            || self.waves.is_due(now)
+    }
+
+    /// Whether others have work for a wave that need not end the turn.
+    pub(super) fn wave_keeps_turn(&self) -> bool {
+        (!self.journal.open().is_empty() || self.reads.has_parked())
+            && self.contention.turn_outlasts_wave(&self.view, &self.scheduler)
+    }
+
+    pub(super) fn cut_wave(&mut self, cx: &mut Context) {
+        if self.graph.commits_await_only_a_wave(&self.view) {
+            self.graph.end_pacing();
+            self.waves.send_no_later_than(cx.now);
+        }
+        if !self.must_send_wave(cx.now) {
+            if self.graph.has_unsent() {
+                self.waves.send_no_later_than(cx.now + MARKS_LINGER);
+            }
+            return;
+        }
+        let index_keeps_turn = self.contention.turn_has_time_for_an_index(cx.now)
+            && self.graph.awaits_stalled_index(&self.scheduler);
+        let limits = self.cut_limits(cx);
+        let derived = self.graph.cut_derived(&mut self.view, &mut self.scheduler, &limits);
+        let keeps_turn = index_keeps_turn
+            || self.wave_keeps_turn()
+            || self.contention.turn_awaits_long_run(&self.view, &self.scheduler);
+        for (job, lacks) in self.answerer().board_queries(cx) {
+            self.on_blocked(cx, job, lacks);
+        }
+        let is_awaited = derived.has_news
+            | self.waves.take_deadline()
+            | (!keeps_turn && self.contention.end_turn(&mut self.scheduler))
+            | self.reads.has_riding();
+        if is_awaited
+            || !(self.journal.open().is_empty() && derived.updates.is_empty() && derived.logs.is_empty())
+        {
+            let wave = self.launch_wave(cx, derived, keeps_turn);
+            self.send_wave(cx, wave);
+        }
+    }
+
+    fn cut_limits(&self, cx: &Context) -> CutLimits {
+        let (values, items) = self.waves.oversize.most_derived(!self.journal.open().is_empty());
+        let (awaited, awaited_bytes) =
+            (self.reads.awaited_values(&self.scheduler), ANSWER_BYTES.saturating_sub(self.journal.bytes()));
+        CutLimits { bytes: cx.config.derived_bytes, values, items, awaited, awaited_bytes }
+    }
+
+    fn launch_wave(&mut self, cx: &mut Context, derived: DerivedPart, keeps_turn: bool) -> Arc<Wave> {
+        self.journal.send();
+        self.scheduler.leave_trail();
+        self.graph.leave_trail();
+        let takes_turn =
+            !keeps_turn && self.contention.wave_takes_turn(&self.scheduler, cx, self.journal.sent().len());
+        self.graph.forget_confined_lags(&self.view);
+        let index_lag = self.graph.index_lag(&self.view.cache, cx.now);
+        let (runs, writes) = (self.journal.sent(), self.journal.last_writes(&self.view, cx.cluster_version));
+        let followed_are_current = derived.followed_are_current;
+        // Values that follow from the writes would be of no state at all, if a change of their inputs came first.
+        let values = (!writes.is_empty()).then(|| Footprint::of_values(derived.values(), &self.view.cache));
+        let mut wave = Wave {
+            epoch: self.view.lease.epoch,
+            number: self.waves.next_number(),
+            seen: self.view.seq(),
+            reads: Footprint::read_set(
+                runs.iter().map(|run| &run.footprint).chain(&values),
+                &self.view.cache,
+            ),
+            spares_followed: followed_are_current || !self.graph.bear_on_followed(&self.view, &writes),
+            asks_to_write: !followed_are_current && self.waves.must_catch_up().is_some_and(|at| at <= cx.now),
+            writes,
+            deltas: Vec::new(),
+            needs_notes: self.graph.newborn().needs_notes(),
+            first_values: self.graph.newborn().for_the_store(&derived.updates),
+            derived: derived.updates,
+            stale_count: derived.stale_count,
+            followed_are_current,
+            handled: runs.iter().map(|run| run.handled.clone()).collect(),
+            derived_logs: derived.logs,
+            takes_turn,
+            keeps_turn,
+            index_lag,
+            effort: std::mem::take(&mut self.scheduler.effort),
+        };
+        if self.view.lease.near.is_none() && self.waves.may_have_deltas() {
+            let cache = &self.view.cache;
+            wave.make_deltas(|id| {
+                let stored = cache[cache.find(id)?].stored()?.as_ref()?.as_ref().ok();
+                stored.filter(|it| it.byte_len() >= cx.config.least_delta_bytes)
+            });
+        }
+        let wave = Arc::new(wave);
+        self.waves.launch(wave.clone(), derived.undo);
+        wave
+    }
+
+    /// A leader on this lane tells its fate before this returns.
+    fn send_wave(&mut self, cx: &mut Context, wave: Arc<Wave>) {
+        let purpose = Purpose::Wave { number: wave.number, takes_turn: wave.takes_turn };
+        let mut feeds = std::mem::take(&mut cx.feeds);
+        let answer = self
+            .view
+            .lease
+            .near
+            .as_ref()
+            .and_then(|it| it.judge(cx.caller.next_id(), &self.view.lease.name, &wave, &mut feeds));
+        feeds.drain(..).for_each(|feed| self.on_feed(cx, feed));
+        cx.feeds = feeds;
+        let Some(answer) = answer else { return self.view.lease.call(cx, Request::Wave(wave), purpose) };
+        mark!("a wave is judged within its stint");
+        self.on_answer(cx, purpose, Ok(answer));
+    }
+
+    pub(super) fn on_wave_answer(&mut self, cx: &mut Context, number: u64, is_decided: bool) {
+        if self.waves.on_answer(number, is_decided, cx.now) {
+            self.view.set_fate_due(is_decided);
+            self.view.expect(self.view.seq(), cx.now);
+        }
+    }
+
+    pub(super) fn resend_wave_if_due(&mut self, cx: &mut Context) {
+        if let Some(wave) = self.waves.take_due_resend(cx.now) {
+            self.send_wave(cx, wave);
+        }
+    }
+
+    pub(super) fn on_fate(&mut self, cx: &mut Context, fate: WaveFate) {
+        let Some(flight) = self.waves.land(fate) else { return };
+        self.view.set_fate_due(false);
+        let lack = match fate.verdict {
+            Verdict::Committed if !flight.doomed => return self.on_committed(cx, &flight, fate.seq),
+            Verdict::Conflict
+            | Verdict::Full
+            | Verdict::HasRoom
+            | Verdict::LacksDisk { for_derived: false }
+            | Verdict::OverShare { for_derived: false }
+            | Verdict::TooLarge
+            | Verdict::TooMuchDerived
+            | Verdict::FollowedFirst
+            | Verdict::TooManyValues { .. } => return self.on_refused(cx, flight, fate),
+            Verdict::ValueTooLarge { .. } => Some(Lack::Size),
+            Verdict::LacksDisk { for_derived: true } => Some(Lack::Disk),
+            Verdict::OverShare { for_derived: true } => Some(Lack::Share),
+            Verdict::Committed | Verdict::Invalid => {
+                tracing::error!(space = %self.view.lease.name, ?fate, "the store and the executor disagree; reopening the space");
+                None
+            }
+        };
+        self.ending = Some(Ending::Reopen(Start { min_seq: fate.seq, lack, ..Start::default() }));
+    }
+
+    pub fn on_committed(&mut self, cx: &mut Context, Flight { wave, undo, .. }: &Flight, seq: Seq) {
+        cx.stats.waves_committed += 1;
+        cx.stats.events_committed += self.journal.sent().len() as u64;
+        for run in self.journal.sent() {
+            if let Some(counts) = run.usage(&self.view.cache) {
+                self.tally.count(&self.view, cx, run.event.program.clone(), counts, seq);
+            }
+        }
+        self.tally.report_with_wave_if_due(&self.view, cx);
+        self.journal.commit_runs(&mut self.view, seq);
+        self.graph.commit_derived(&mut self.view, &wave.derived, undo, seq);
+        self.deriver().wake_builds();
+        if !wave.writes.is_empty() {
+            self.graph.set_patience(None);
+        }
+        if wave.needs_notes && !self.graph.on_notes_taken() {
+            self.waves.send_no_later_than(cx.now);
+        }
+        self.answerer().answer_riding_queries(cx, seq);
+        self.contention.on_committed();
+        self.waves.on_committed(wave);
+    }
+
+    /// The wave's runs and values go back among the unsent, and those that the verdict rules out run again.
+    pub fn on_refused(&mut self, cx: &mut Context, Flight { wave, undo, .. }: Flight, fate: WaveFate) {
+        mark!("a wave is refused");
+        cx.stats.conflicts += 1;
+        self.journal.unsend();
+        self.graph.unsend_derived(&mut self.view, undo, &wave);
+        self.reads.withdraw_queries(&mut self.view, &mut self.scheduler, &mut self.watches, None);
+        self.waves.on_refused(&wave, fate.verdict, cx.now);
+        if !wave.asks_to_write {
+            self.contention.on_refused();
+        }
+        if let Some(most) = self.waves.most_runs() {
+            mark!("a wave is too large");
+            self.keep_first_runs(cx, most);
+            if let [only] = &wave.handled[..] {
+                mark!("a run fires too many triggers");
+                self.fail_only_run(cx, only.seq, too_many_triggers("run"));
+            }
+        }
+        if self.waves.oversize.is_outgrown(&wave) {
+            self.keep_first_runs(cx, 0);
+        }
+        match fate.verdict {
+            Verdict::FollowedFirst => {}
+            Verdict::Full => self.quota.set_full_at(fate.seq),
+            Verdict::HasRoom => {
+                self.quota.set_full_at(0);
+                self.graph.grow_again();
+            }
+            Verdict::LacksDisk { .. } => self.quota.wait_for_disk(cx),
+            Verdict::OverShare { .. } => self.quota.stop_confined_runs(&self.journal, cx, &wave, fate.seq),
+            _ => return,
+        }
+        self.keep_first_runs(cx, 0);
+    }
+}

@@ -1,0 +1,152 @@
+//! The space's copy of the store's state, at one seq.
+//!
+//! `opening` finds that seq, and `lag` keeps what has arrived ahead of it. `loads` asks for what runs lack.
+//! `triggers` knows which derived values the programs follow.
+
+mod lag;
+mod loads;
+pub mod opening;
+pub mod triggers;
+mod working_set;
+
+use tidewell_model::hops::Hops;
+use tidewell_model::program::Program;
+use tidewell_model::{DocId, HashMap, Json, Name, Seq};
+
+use crate::cache::{Cache, CellIx, Edge, JobId, Node, Reader, Status};
+use crate::lease::Lease;
+use crate::loader::Loader;
+use crate::size::Size;
+use lag::Lag;
+use opening::Opening;
+use triggers::Triggers;
+
+pub struct View {
+    pub lease: Lease,
+    /// These two guard their own state. Every part links, pins or writes cells, and asks for loads.
+    pub cache: Cache,
+    pub loader: Loader,
+    seq: Seq,
+    committed: Seq,
+    opening: Option<Box<Opening>>,
+    lag: Lag,
+    programs: HashMap<Name, Program>,
+    program_bytes: usize,
+    triggers: Triggers,
+}
+
+impl View {
+    pub fn new(lease: Lease) -> Self {
+        let (cache, loader, opening, lag, programs, triggers) = Default::default();
+        Self {
+            lease,
+            cache,
+            loader,
+            seq: 0,
+            committed: 0,
+            opening,
+            lag,
+            programs,
+            program_bytes: 0,
+            triggers,
+        }
+    }
+
+    /// The space has committed at least this far.
+    pub fn committed(&self) -> Seq {
+        self.committed
+    }
+
+    pub fn note_committed(&mut self, seq: Seq) {
+        self.committed = self.committed.max(seq);
+    }
+
+    pub fn triggers(&self) -> &Triggers {
+        &self.triggers
+    }
+
+    pub fn reserve_programs(&mut self, count: usize) {
+        self.programs.reserve(count);
+    }
+
+    /// The feed's position: the cache is the store's state at this seq.
+    pub fn seq(&self) -> Seq {
+        self.seq
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.opening.is_none()
+    }
+
+    pub fn programs(&self) -> &HashMap<Name, Program> {
+        &self.programs
+    }
+
+    pub fn is_confined(&self, program: &Name) -> bool {
+        self.programs.get(program).is_some_and(|it| it.bounds.can.is_some())
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.cache.bytes() + self.program_bytes + self.lag.reply_bytes + self.loader.table_bytes()
+    }
+
+    pub fn shrink(&mut self) {
+        self.loader.shrink();
+    }
+
+    pub fn node(&mut self, ix: CellIx) -> &mut Node {
+        self.cache.node(ix).expect("only a node reads or is evaluated")
+    }
+
+    pub fn status_of(&self, ix: CellIx) -> Status {
+        self.cache[ix].node.as_ref().map_or(Status::Clean, |node| node.status)
+    }
+
+    pub fn release_reads(&mut self, id: JobId, reads: &[Edge]) {
+        for edge in reads {
+            self.cache.unlink(edge, Reader::Job(id));
+            if let Edge::Cell(ix) = edge {
+                self.cache.unpin(*ix);
+            }
+        }
+    }
+
+    pub fn names_of(&self, cell: CellIx) -> (Name, Name) {
+        let parts = self.cache[cell].id.derived_parts();
+        let names = parts.and_then(|(program, name)| {
+            Some((program.parse().ok()?, name.trim_start_matches('#').parse().ok()?))
+        });
+        names.expect("a node's id is made of two names")
+    }
+
+    pub fn install(&mut self, name: Name, program: Option<Program>) -> Option<Program> {
+        self.program_bytes += program.size();
+        self.triggers.replace(&name, self.programs.get(&name), program.as_ref());
+        let old = match program {
+            Some(program) => self.programs.insert(name, program),
+            None => self.programs.remove(&name),
+        };
+        self.program_bytes -= old.size();
+        old
+    }
+
+    /// Lays a write over a document, or with `None` uncovers the stored value. Gives its id if readers must be told.
+    pub fn show(&mut self, ix: CellIx, write: Option<Option<Json>>) -> Option<DocId> {
+        let pending = write.map(|value| value.map(Ok));
+        let cell = &self.cache[ix];
+        let stays = cell.visible() == pending.as_ref().or(cell.stored());
+        let id = cell.id.clone();
+        self.cache.set_pending(ix, pending);
+        (!stays).then_some(id)
+    }
+
+    /// `None` for an index that is gone.
+    pub fn program_of_index(&self, index: CellIx) -> Option<&Program> {
+        self.cache[index].indexed_range()?;
+        self.programs().get(&self.names_of(index).0)
+    }
+
+    pub fn hops_of(&self, index: CellIx) -> Hops {
+        self.cache[index].node.as_ref().and_then(|node| node.hops).unwrap_or_default()
+    }
+}
