@@ -1,6 +1,6 @@
-//! Compiles the one part of RocksDB's interface that its C binding lacks.
+//! Compiles the parts of RocksDB's interface that its C binding lacks.
 
-const SOURCE: &str = "src/disk/rocks/cuts.cc";
+const SOURCE: &str = "src/disk/rocks/glue.cc";
 
 fn main() {
     let rocksdb = std::env::var("DEP_ROCKSDB_CARGO_MANIFEST_DIR").expect("librocksdb-sys names its sources");
@@ -10,6 +10,6 @@ fn main() {
         .define("NDEBUG", "1")
         .flag(format!("-isystem{rocksdb}/rocksdb/include"))
         .file(SOURCE)
-        .compile("tidewell_cuts");
+        .compile("tidewell_glue");
     println!("cargo:rerun-if-changed={SOURCE}");
 }

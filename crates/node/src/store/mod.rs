@@ -60,7 +60,6 @@ pub(crate) fn start(
     let compaction = Some(CompactionGauge::of(&disk));
     let wiper = Wiper::of(&disk, tidewell_store::holds_plain_secret)?;
     disk.engine.divide_among(config.lanes);
-    disk.engine.stagger_compactions();
     let is_copied = config.replica.is_copied;
     let mut host = StoreHost::open(config, disk.log.clone(), disk.engine, clock.elapsed())?;
     let held_copies = host.replicas().holds_copies();

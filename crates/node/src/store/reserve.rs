@@ -73,16 +73,13 @@ impl Reserve {
     fn room_on(&mut self, engine: &DiskEngine, measure: impl FnOnce(&Path) -> Option<Volume>) -> Option<u64> {
         // In this order, so that rows which reach the disk meanwhile are not missed.
         let (buffered, for_compactions) = (engine.buffered_bytes(), engine.room_to_compact());
-        let passing = engine.passing_claim().min(for_compactions);
         let Some(volume) = measure(&self.folder) else { return self.is_touched.then_some(0) };
         let (free, reserve) = (volume.free, self.bytes_on(volume));
-        engine.note_free_disk(free);
+        engine.note_free_disk(free.saturating_sub(2 * self.least_on(volume)));
         // A new row takes its bytes twice: in its file, and while that is compacted.
         let claimed = for_compactions + 2 * buffered;
         let room_to_fetch = free.saturating_sub(claimed).saturating_sub(self.least_on(volume)) / 2;
-        // A backlog may borrow from the reserve, but it needs its bytes all the same.
-        let borrowed = passing.min(reserve.saturating_sub(self.least_on(volume)));
-        let unclaimed = free.saturating_sub(claimed - borrowed);
+        let unclaimed = free.saturating_sub(claimed);
         if room_to_fetch == 0 && self.room_to_fetch > 0 {
             tracing::error!(free, claimed, "the disk is too full for its copies to fetch rows");
         }
@@ -97,7 +94,7 @@ impl Reserve {
             (true, false) => tracing::info!(free, reserve, "the disk has room again"),
             _ => {}
         }
-        self.awaits_flush = self.is_touched && free.saturating_sub(for_compactions - borrowed) > reserve;
+        self.awaits_flush = self.is_touched && free.saturating_sub(for_compactions) > reserve;
         Some(unclaimed.saturating_sub(reserve))
     }
 
@@ -226,7 +223,7 @@ mod tests {
         let peak = peak.join().unwrap();
         assert!(peak < DISK_BYTES, "{peak}");
         drop(store.0);
-        assert!(Store::open(store.2).0.room_to_compact() > DISK_BYTES / 3);
+        assert!(Store::open(store.2).0.room_to_compact() > 0);
     }
 
     #[test]

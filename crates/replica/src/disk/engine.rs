@@ -16,7 +16,7 @@ use super::buffer::{Buffer, Moment, Pool, Times};
 use super::importer::Importer;
 use super::layers::{Below, DiskSnapshot, Layer};
 use super::reclaim::{self, Reclaimer};
-use super::rocks::{Rocks, RocksSnapshot, Shrinkage};
+use super::rocks::{Compactor, Rocks, RocksSnapshot, Shrinkage};
 use super::throttle::Throttle;
 use super::tuning::Budget;
 use super::worker::{Worker, giving_way};
@@ -62,7 +62,7 @@ pub struct DiskEngine {
     written: Receiver<Written>,
     /// Dropping a buffer takes milliseconds.
     sweeper: Worker<Arc<Buffer>>,
-    compactor: Worker<Shrinkage>,
+    compactor: Compactor,
     /// RocksDB as the buffers have found it, oldest first, each with what had been deleted by then. A compaction
     /// would keep those rows while an earlier one lives.
     bases: VecDeque<(Weak<RocksSnapshot>, Shrinkage)>,
@@ -81,9 +81,7 @@ impl DiskEngine {
         // RocksDB starts its threads as it opens.
         let rocks = Arc::new(giving_way(COMPACTION_NICENESS, || Rocks::open(folder, fresh, &budget))?);
         let (write_back, written) = giving_way(WRITE_BACK_NICENESS, || write_back::start(rocks.clone()))?;
-        let compacted = rocks.clone();
-        let compact = move |shrinkage| compacted.compact_emptied(shrinkage);
-        let compactor = giving_way(COMPACTION_NICENESS, || Worker::start("state-compact", compact))?;
+        let compactor = giving_way(COMPACTION_NICENESS, || Compactor::start(&rocks))?;
         let pool = Pool::within(budget.buffers_bytes);
         let buffer = Arc::new(Buffer::new(1, &pool));
         let (base, measured) = (Arc::new(rocks.snapshot()), rocks.clone());
@@ -122,11 +120,6 @@ impl DiskEngine {
         self.top = Layer::new(self.newest().clone(), self.top.below());
     }
 
-    /// The copies of a shard take the same writes, and would otherwise all compact at the same moments.
-    pub fn stagger_compactions(&self) {
-        self.rocks.compact_first_at(rand::random());
-    }
-
     /// Does not wait for the disk. Another thread calls `done` when all that was written before is there.
     pub fn flush(&mut self, done: impl FnOnce(Result<(), WriteError>) + Send + 'static) {
         self.start_buffer();
@@ -154,12 +147,7 @@ impl DiskEngine {
         self.rocks.room_to_compact()
     }
 
-    /// The part of that which they will work off, or have written already. Writes wait for it, and need not be refused.
-    pub fn passing_claim(&self) -> u64 {
-        self.rocks.passing_claim()
-    }
-
-    /// Compactions are kept small enough for this much free disk.
+    /// Compactions are kept small enough for this much free disk, beyond its reserve.
     pub fn note_free_disk(&self, bytes: u64) {
         self.rocks.note_free_disk(bytes);
     }
@@ -245,6 +233,7 @@ impl DiskEngine {
     /// Has the deleted rows compacted that no snapshot can read any more.
     fn compact_unread(&mut self) {
         while self.bases.pop_front_if(|(base, _)| base.strong_count() == 0).is_some() {
+            self.compactor.wake();
             if let Some((_, shrunk)) = self.bases.front_mut().filter(|(_, shrunk)| !shrunk.is_empty()) {
                 self.compactor.give(std::mem::take(shrunk));
             }
@@ -398,9 +387,11 @@ mod tests {
             let rocks = engine.rocks.clone();
             assert!(rocks.size(HashRange::ALL) > 8 << 20);
             engine.compact_unread();
-            // That waits for its threads.
-            drop(engine);
-            assert!((2 << 20..4 << 20).contains(&rocks.size(HashRange::ALL)));
+            let began = Instant::now();
+            while !(2 << 20..4 << 20).contains(&rocks.size(HashRange::ALL)) {
+                assert!(began.elapsed() < Duration::from_secs(60), "the rows still take their disk");
+                std::thread::sleep(Duration::from_millis(5));
+            }
         }
     }
 

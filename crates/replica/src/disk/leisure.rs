@@ -9,14 +9,11 @@
 //! would, which a thread cannot leave again without privileges, and under which it could starve with a lock in hand.
 //! See `journal/even-background-work.md`.
 
-use std::ffi::CStr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rocksdb::compaction_filter::{CompactionFilter, Decision};
-use rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilterFactory};
 use rustix::time::{ClockId, clock_gettime};
 
 const STINT: Duration = Duration::from_millis(1);
@@ -24,7 +21,7 @@ const LONGEST_REST: Duration = Duration::from_millis(50);
 /// The clock is read, and the core offered, once for this much work, in which a row counts for `ROW_BYTES` beside its value.
 const BYTES_PER_LOOK: usize = 32 << 10;
 const ROW_BYTES: usize = 256;
-const LEAST_CORES: f64 = 0.4;
+const LEAST_CORES: f64 = 0.2;
 const LEAST_CORES_TO_WRITE_BACK: f64 = 0.17;
 /// The share of its time below which write-back keeps its core.
 const LEAST_TIME_TO_YIELD: f64 = 0.25;
@@ -153,11 +150,6 @@ impl Leisure {
         let (leisure, start @ (began_at, cpu_time)) = (self.clone(), (Instant::now(), cpu_time()));
         Stints { leisure, write_back, start, began_at, cpu_time, bytes: 0, looked_at_bytes: 0 }
     }
-
-    /// What both kinds of work may take together.
-    pub fn cores(&self) -> f64 {
-        self.0.plan.lock().cores
-    }
 }
 
 struct WriteBack {
@@ -243,41 +235,16 @@ fn cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
-/// A filter that keeps every row is the one way into a compaction's loop. RocksDB's own limiter wants a
-/// rate in bytes, which depends on the machine and cannot be changed from here.
-impl CompactionFilterFactory for Leisure {
-    type Filter = Stints;
-
-    fn create(&mut self, _: CompactionFilterContext) -> Stints {
-        self.start(None)
-    }
-
-    fn name(&self) -> &CStr {
-        c"leisure"
-    }
-}
-
-impl CompactionFilter for Stints {
-    fn filter(&mut self, _level: u32, _key: &[u8], value: &[u8]) -> Decision {
-        self.count(value.len());
-        Decision::Keep
-    }
-
-    fn name(&self) -> &CStr {
-        c"stints"
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::disk::tuning::{FULL_FIRST_LEVEL_FILES, compaction_lag};
+    use crate::disk::tuning::{BATCH_FILES, compaction_lag};
 
     const FILE_EVERY: Duration = Duration::from_secs(2);
     const FILE_BYTES: f64 = 2e8;
 
     fn lag_at(files: u64) -> f64 {
-        compaction_lag(files as f64 / FULL_FIRST_LEVEL_FILES as f64)
+        compaction_lag(files as f64 / BATCH_FILES as f64)
     }
 
     /// The cores that compaction takes while each of 400 files gathers, if it needs `cores` on average. Also the
@@ -290,9 +257,9 @@ mod tests {
             most_files = files.max(most_files);
             plan.on_file(now, FILE_BYTES, lag_at(files));
             let next_file_at = now + FILE_EVERY;
-            while now < next_file_at && files >= FULL_FIRST_LEVEL_FILES {
+            while now < next_file_at && files >= BATCH_FILES as u64 {
                 if in_work == 0 {
-                    (in_work, work_left) = (files, FILE_EVERY.mul_f64(cores * FULL_FIRST_LEVEL_FILES as f64));
+                    (in_work, work_left) = (files, FILE_EVERY.mul_f64(cores * BATCH_FILES as f64));
                 }
                 now += plan.charge(now, STINT);
                 work_left = work_left.saturating_sub(STINT);

@@ -33,86 +33,45 @@ impl Budget {
     }
 }
 
-/// Compaction starts when the first level has this many files, or its full size.
-pub const FULL_FIRST_LEVEL_FILES: u64 = 16;
-/// At an even pace, the level nearly fills again meanwhile. Between these multiples of its fill, compaction's rests
-/// shrink to nothing.
-const HURRIED_FILLS: Range<f64> = 1.75..2.25;
-/// In the limits below, a file that is larger than this counts for more than one.
-pub const USUAL_FILE_BYTES: u64 = 96 << 20;
-/// From this many on, writes are slowed.
-pub const HURRIED_FIRST_LEVEL_FILES: u64 = 32;
-/// A read may search every file of the first level, so at this many, leaders take no new work.
-pub const CROWDED_FIRST_LEVEL_FILES: u64 = 40;
-/// Other nodes' leaders go on meanwhile. Only at this many does the engine, and with it the whole store, wait.
-pub const MAX_FIRST_LEVEL_FILES: u64 = 60;
+/// New files are merged in batches of this many, or fewer on a tight disk. The first level's fill is counted in batches.
+pub const BATCH_FILES: usize = 16;
+/// At an even pace, the level nearly fills again meanwhile. Between these fills, compaction's rests shrink to nothing.
+const HURRIED_FILLS: Range<f64> = 1.5..BACKLOG_FILL;
+/// From here on, writes are slowed.
+pub const BACKLOG_FILL: f64 = 2.0;
+/// A read may search every file of the first level, so here leaders take no new work.
+pub const CROWDED_FILL: f64 = 3.0;
+/// Other nodes' leaders go on meanwhile. Only here does the engine, and with it the whole store, wait.
+pub const MOST_FILL: f64 = 3.75;
 
 /// From 0, where compaction need not hurry, to 1, where it may not rest.
-pub fn compaction_lag(first_level_fill: f64) -> f64 {
-    ((first_level_fill - HURRIED_FILLS.start) / (HURRIED_FILLS.end - HURRIED_FILLS.start)).clamp(0.0, 1.0)
+pub fn compaction_lag(fill: f64) -> f64 {
+    ((fill - HURRIED_FILLS.start) / (HURRIED_FILLS.end - HURRIED_FILLS.start)).clamp(0.0, 1.0)
 }
 
 /// How large compactions are. A compaction needs its size in free disk, so they shrink as the disk fills.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Scale {
-    file_bytes: u64,
-    needs_several_cores: bool,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    pub file_bytes: u64,
+    pub batch_bytes: u64,
 }
 
-impl Scale {
-    const FULL: Scale = Scale { file_bytes: 64 << 20, needs_several_cores: true };
-    const LEAST_FILE_BYTES: u64 = 32 << 10;
-
-    /// All compactions together then need about 90 files' worth, which is under a third of `free_bytes`.
-    /// But each file is kept open, so `state_bytes` must not fall into too many.
-    pub fn fitting(free_bytes: u64, state_bytes: u64, cores: f64) -> Scale {
-        let file_bytes = (free_bytes / 320)
-            .max(state_bytes / 2_000)
-            .clamp(Scale::LEAST_FILE_BYTES, Scale::FULL.file_bytes);
-        Scale { file_bytes: 1 << file_bytes.ilog2(), needs_several_cores: cores > 1.0 }
+impl Limits {
+    /// Each file is kept open, so `state_bytes` must not fall into too many.
+    pub fn fitting(free_bytes: u64, state_bytes: u64) -> Self {
+        let roomy = (state_bytes / 256).max(64 << 20);
+        let file_bytes = roomy.min(free_bytes / 64).max(state_bytes / 500).max(32 << 10);
+        Self { file_bytes: 1 << file_bytes.ilog2(), batch_bytes: free_bytes / 8 }
     }
 
-    pub fn file_bytes(self) -> u64 {
-        self.file_bytes
+    /// A larger stack is split before it is merged.
+    pub fn stack_bytes(self) -> u64 {
+        6 * self.file_bytes
     }
 
-    /// Of each of the first two levels. The first is compacted at this size, so a small one wastes large buffers.
-    fn level_bytes(self) -> u64 {
-        20 * self.file_bytes
-    }
-
-    /// Of a compaction below the first level.
-    pub fn compaction_bytes(self) -> u64 {
-        25 * self.file_bytes
-    }
-
-    /// Compaction starts at 1.
-    pub fn first_level_fill(self, files: u64, bytes: u64) -> f64 {
-        (files as f64 / FULL_FIRST_LEVEL_FILES as f64).max(bytes as f64 / self.level_bytes() as f64)
-    }
-
-    /// One is for flushes. A running compaction keeps all files that others replace meanwhile, so on a tight disk
-    /// it runs alone. So it does while one core is enough: a second would merge the first level with itself meanwhile.
-    fn jobs(self) -> i32 {
-        if self == Scale::FULL { 4 } else { 2 }
-    }
-
-    pub fn set_in(self, options: &mut Options) {
-        options.set_max_background_jobs(self.jobs());
-        options.set_target_file_size_base(self.file_bytes);
-        options.set_max_bytes_for_level_base(self.level_bytes());
-        options.set_max_compaction_bytes(self.compaction_bytes());
-    }
-
-    /// Says whether it did.
-    pub fn set_in_open(self, db: &DB) -> bool {
-        let has_jobs = set_db_option(db, c"max_background_jobs", self.jobs() as u64);
-        let sized = db.set_options(&[
-            ("target_file_size_base", &self.file_bytes.to_string()),
-            ("max_bytes_for_level_base", &self.level_bytes().to_string()),
-            ("max_compaction_bytes", &self.compaction_bytes().to_string()),
-        ]);
-        has_jobs && sized.is_ok()
+    /// The most that rows which have been written over may take among so many bytes.
+    pub fn outdated_bytes(self, bytes: u64) -> u64 {
+        (2 * self.batch_bytes).max(bytes / 16)
     }
 }
 
@@ -143,10 +102,13 @@ pub fn database(budget: &Budget, create: bool) -> Options {
     options.create_if_missing(create);
     options.set_block_based_table_factory(&blocks);
     options.set_prefix_extractor(families());
-    // Each compaction of the first level rewrites all of the next, since every file spans all keys.
-    options.set_level_zero_file_num_compaction_trigger(FULL_FIRST_LEVEL_FILES as i32);
-    // The first two levels are soon rewritten, so compressing them saves little.
-    options.set_compression_per_level(&[Uncompressed, Uncompressed, Lz4]);
+    options.set_disable_auto_compactions(true);
+    options.set_level_compaction_dynamic_level_bytes(false);
+    // It would refuse to move a file above a level that has more than this under it.
+    options.set_max_compaction_bytes(u64::MAX >> 1);
+    options.set_compression_type(Lz4);
+    // A flush of no rows may have to wait for the disk, and must not hold up the next.
+    options.set_max_write_buffer_number(8);
     // Spreads a large file's write-out, which would otherwise hold up the log's syncs.
     options.set_bytes_per_sync(MIB as u64);
     options.set_avoid_unnecessary_blocking_io(true);
@@ -162,7 +124,9 @@ pub fn new_file() -> Options {
     let mut options = Options::default();
     options.set_block_based_table_factory(&blocks());
     options.set_prefix_extractor(families());
+    // It is soon merged, and most of its rows are read.
     options.set_compression_type(Uncompressed);
+    options.set_bytes_per_sync(MIB as u64);
     options
 }
 
@@ -171,7 +135,6 @@ pub fn imported_file() -> Options {
     let mut options = new_file();
     options.set_block_based_table_factory(&blocks_of_lower_levels());
     options.set_compression_type(Lz4);
-    options.set_bytes_per_sync(MIB as u64);
     options
 }
 

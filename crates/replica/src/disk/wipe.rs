@@ -88,8 +88,7 @@ impl Wiper {
                 None => self.rewrite_log().map(|()| Wipe::GoesOn),
             };
         }
-        let Some(bytes) = self.rocks.room_to_rewrite() else { return Ok(Wipe::GoesOn) };
-        match lacks(bytes) {
+        match lacks(self.rocks.room_to_rewrite()) {
             Some(wait) => Ok(wait),
             None if self.rocks.rewrite() => {
                 self.log.folder().note_wiped().map(|()| Wipe::Done).map_err(failed)

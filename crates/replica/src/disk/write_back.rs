@@ -76,8 +76,8 @@ impl WriteBack {
         self.rocks.admit(buffer.periods().into_iter());
         let mut shrinkage = Shrinkage::default();
         buffer.with_net_writes(|writes| {
-            self.rocks.write(writes.filter(is_needed).inspect(|write| shrinkage.count(&self.rocks, write)))
+            self.rocks.write(writes.filter(is_needed).inspect(|write| shrinkage.count(write)))
         })?;
-        Ok((self.rocks.snapshot(), shrinkage))
+        Ok((self.rocks.snapshot(), shrinkage.written(&self.rocks)))
     }
 }

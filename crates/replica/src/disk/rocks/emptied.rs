@@ -1,19 +1,20 @@
 //! Gives back the disk of spaces that have been emptied, and of copies whose rows have been dropped.
 //!
 //! Tombstones are small, so deleting a large space brings no compaction nearer, and a quiet store would keep its rows for ever.
+//! Most of a dropped copy lies in files of its own, which are unlinked. The rest goes with the next batch.
 
 use std::collections::BTreeMap;
 
-use itertools::Itertools;
-use rocksdb::{CompactOptions, ReadOptions};
+use rocksdb::ReadOptions;
 use tidewell_model::SpaceHash;
 use tidewell_model::storage::{HashRange, Table};
 
-use super::Rocks;
+use super::files::bytes_of;
 use super::keys::{bounded, end_key, row_key};
+use super::{Rocks, Sizes};
 use crate::EngineWrite;
 
-/// A compaction rewrites the whole first level, so it must free at least this much, and this part of the store.
+/// A compaction takes the whole first level along, so it must free at least this much, and this part of the store.
 const LEAST_BYTES: u64 = 4 << 20;
 const LEAST_SHARE: u64 = 100;
 /// A space of which more than this or than half is left has not been emptied.
@@ -26,9 +27,19 @@ const PIECES: u64 = 32;
 pub struct Shrinkage {
     /// For each space with a deletion, by how many its deleted rows outnumber its written ones.
     spaces: BTreeMap<SpaceHash, i64>,
-    /// The deleted ranges of stored keys that are worth a compaction.
+    /// The deleted ranges of stored keys.
     ranges: Vec<(Vec<u8>, Vec<u8>)>,
+    /// Of the file that holds the batch.
+    sequence: u64,
     is_unknown: bool,
+}
+
+/// What is not yet worth a compaction.
+#[derive(Default)]
+pub(super) struct Gathered {
+    spaces: Sizes,
+    /// The deleted ranges that still have rows in files, each with its tombstone's sequence and those rows' bytes.
+    ranges: Vec<(Vec<u8>, Vec<u8>, u64, u64)>,
 }
 
 impl Shrinkage {
@@ -37,8 +48,8 @@ impl Shrinkage {
         Self { is_unknown: true, ..Self::default() }
     }
 
-    /// Call it before `rocks` has the batch. A space's rows come together, so one that has only grown needs no entry.
-    pub fn count(&mut self, rocks: &Rocks, write: &EngineWrite<'_>) {
+    /// A space's rows come together, so one that has only grown needs no entry.
+    pub fn count(&mut self, write: &EngineWrite<'_>) {
         let hash_in = |key: &[u8]| key.first_chunk().copied().map(SpaceHash::from_be_bytes);
         match *write {
             EngineWrite::Delete { table: Table::Data, key } => {
@@ -49,13 +60,15 @@ impl Shrinkage {
             }
             EngineWrite::DeleteRange { table, start, end } => {
                 let (start, end) = (row_key(table, start), end_key(table, end));
-                let size = || rocks.db.get_approximate_sizes(&[rocksdb::Range::new(&start, &end)])[0];
-                if start < end && rocks.is_worth_compacting(size()) {
-                    self.ranges.push((start.to_vec(), end.to_vec()));
-                }
+                self.ranges.extend((start < end).then(|| (start.to_vec(), end.to_vec())));
             }
             _ => {}
         }
+    }
+
+    /// `rocks` has just taken the batch.
+    pub fn written(self, rocks: &Rocks) -> Self {
+        Self { sequence: rocks.sequence(), ..self }
     }
 
     fn shrunk_spaces(&self) -> impl Iterator<Item = SpaceHash> {
@@ -74,41 +87,67 @@ fn span(spaces: HashRange) -> (Vec<u8>, Vec<u8>) {
 }
 
 impl Rocks {
-    /// Compacts the deleted ranges, and the spaces that have next to nothing left if that is worth it. Older snapshots keep their rows.
+    /// Frees what the batch has deleted, if that is worth it. No older snapshot may be left.
     pub fn compact_emptied(&self, shrinkage: Shrinkage) {
         // It would most likely fail, and the whole state is about to go.
         if self.bad_file().is_some() {
             return;
         }
+        let gathered = &mut *self.emptied.lock();
+        let spaces = self.emptied_spaces(&shrinkage, gathered);
+        for (start, end) in self.dropped_ranges(shrinkage, gathered).into_iter().chain(spaces) {
+            // After a failure, the rows go when their files are next merged.
+            self.merge_keys(&start[..]..&end[..], false).ok();
+        }
+    }
+
+    /// Unlinks their own files. Gives the ranges if the rest is a good part of the store, or of the free disk.
+    fn dropped_ranges(&self, shrinkage: Shrinkage, gathered: &mut Gathered) -> Vec<(Vec<u8>, Vec<u8>)> {
+        let _turn = self.compaction.take_turn();
+        let files = self.files();
+        // Until then, all that lies below it is older, and dead.
+        let is_unmerged = |sequence| files.new.iter().any(|it| it.sequence == sequence && it.deletes_a_range);
+        gathered.ranges.retain(|&(_, _, sequence, _)| is_unmerged(sequence));
+        for (start, end) in shrinkage.ranges.into_iter().filter(|_| is_unmerged(shrinkage.sequence)) {
+            self.unlink_files(&start, &end).ok();
+            let left = self.bytes_between(&start, &end);
+            gathered.ranges.push((start, end, shrinkage.sequence, left));
+        }
+        let left: u64 = gathered.ranges.iter().map(|&(.., bytes)| bytes).sum();
+        let is_worth = left >= (bytes_of(self.files().all()) / 2).min(self.limits().batch_bytes);
+        gathered.ranges.extract_if(.., |_| is_worth && left >= LEAST_BYTES).map(|it| (it.0, it.1)).collect()
+    }
+
+    /// Those that lie wholly in the range, and below the first level.
+    pub(super) fn unlink_files(&self, start: &[u8], end: &[u8]) -> Result<(), rocksdb::Error> {
+        // RocksDB includes the end, so it is given the last key of a file.
+        let files = self.files();
+        let last = files.all().map(|file| &file.last[..]).filter(|&last| start <= last && last < end).max();
+        last.map_or(Ok(()), |last| self.db.delete_file_in_range(start, last))
+    }
+
+    /// The stored keys of the spaces that have next to nothing left, once those are worth a compaction.
+    fn emptied_spaces(&self, shrinkage: &Shrinkage, gathered: &mut Gathered) -> Vec<(Vec<u8>, Vec<u8>)> {
         let shrunk = shrinkage.shrunk_spaces().map(|hash| HashRange { first: hash, last: hash });
         let pieces = if shrinkage.is_unknown { self.pieces() } else { Vec::new() };
         let sized = shrunk.map(|space| (space, self.measure(space))).chain(pieces);
         let emptied = sized.filter(|&(spaces, bytes)| bytes > 0 && self.is_nearly_empty(spaces, bytes));
-        let mut gathered = self.emptied.lock();
-        gathered.extend(emptied.map(|(spaces, bytes)| ((spaces.first, spaces.last), bytes)));
-        let (mut ranges, bytes) = (shrinkage.ranges, gathered.values().sum());
+        gathered.spaces.extend(emptied.map(|(spaces, bytes)| ((spaces.first, spaces.last), bytes)));
+        let bytes = gathered.spaces.values().sum();
+        if !self.is_worth_compacting(bytes) {
+            return Vec::new();
+        }
+        let spaces = std::mem::take(&mut gathered.spaces);
         // A compaction that fills the disk can stop the store, and must not do so again at every start.
-        if self.is_worth_compacting(bytes) && (!shrinkage.is_unknown || self.has_room_to_drop(bytes)) {
-            tracing::info!(bytes, "compacting the rows of emptied spaces");
-            let spans = std::mem::take(&mut *gathered)
-                .into_keys()
-                .map(|(first, last)| span(HashRange { first, last }));
-            // Those that may share a file go together, or it would be rewritten for each.
-            let between = |end: &[u8], start: &[u8]| {
-                self.db.get_approximate_sizes(&[rocksdb::Range::new(end, start)])[0]
-            };
-            ranges.extend(spans.coalesce(|one, next| {
-                let are_near = next.0 <= one.1 || between(&one.1, &next.0) <= self.scale().file_bytes();
-                if are_near { Ok((one.0, one.1.max(next.1))) } else { Err((one, next)) }
-            }));
-        } else if shrinkage.is_unknown && self.is_worth_compacting(bytes) {
-            gathered.clear();
+        if shrinkage.is_unknown && !self.has_room_to_drop(bytes) {
+            return Vec::new();
         }
-        let mut options = CompactOptions::default();
-        options.set_exclusive_manual_compaction(false);
-        for (start, end) in ranges {
-            self.db.compact_range_opt(Some(start), Some(end), &options);
-        }
+        tracing::info!(bytes, "compacting the rows of emptied spaces");
+        spaces.into_keys().map(|(first, last)| span(HashRange { first, last })).collect()
+    }
+
+    fn bytes_between(&self, start: &[u8], end: &[u8]) -> u64 {
+        self.db.get_approximate_sizes(&[rocksdb::Range::new(start, end)])[0]
     }
 
     /// All spaces, in ranges that are small or have one hash, each with the bytes of its documents.
@@ -117,7 +156,7 @@ impl Rocks {
         let (mut pieces, mut left) = (Vec::new(), vec![HashRange::ALL]);
         while let Some(spaces @ HashRange { first, last }) = left.pop() {
             let (start, end) = span(spaces);
-            let bytes = self.db.get_approximate_sizes(&[rocksdb::Range::new(&start, &end)])[0];
+            let bytes = self.bytes_between(&start, &end);
             if bytes <= most || first == last {
                 pieces.push((spaces, bytes));
             } else {
@@ -128,15 +167,10 @@ impl Rocks {
         pieces
     }
 
-    /// Whether the disk takes what is written when the first level joins the next, and `deleted` bytes are left out.
+    /// Whether the disk takes what is written when `deleted` bytes are left out.
     fn has_room_to_drop(&self, deleted: u64) -> bool {
-        let (Ok(files), Ok(volume)) = (self.db.live_files(), rustix::fs::statvfs(self.folder.path())) else {
-            return false;
-        };
-        let next = files.iter().map(|file| file.level).filter(|&level| level > 0).min().unwrap_or(0);
-        let down_to = |level| files.iter().filter(move |it| it.level <= level).map(|it| it.size as u64);
-        let kept = down_to(i32::MAX).sum::<u64>().saturating_sub(deleted);
-        kept.min(down_to(next).sum()) < volume.f_bavail * volume.f_frsize
+        let kept = bytes_of(self.files().all()).saturating_sub(deleted);
+        kept.min(self.room_to_compact()) < crate::disk::full::free_bytes(self.folder.path())
     }
 
     fn is_worth_compacting(&self, bytes: u64) -> bool {

@@ -3,42 +3,67 @@
 use std::ffi::{CStr, CString, c_char};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::ptr::{null, null_mut};
+use std::ptr::null_mut;
 
 use librocksdb_sys as ffi;
-use rocksdb::{AsRawPtr, DB, LiveFile};
+use rocksdb::{AsRawPtr, DB};
+
+use super::plan::Job;
+
+unsafe extern "C" {
+    fn tidewell_abort_compactions(db: *mut ffi::rocksdb_t);
+    fn tidewell_resume_compactions(db: *mut ffi::rocksdb_t);
+}
 
 /// `call` may leave a text from RocksDB in its argument.
-fn checked(call: impl FnOnce(*mut *mut c_char)) -> Result<(), String> {
+pub fn checked(call: impl FnOnce(*mut *mut c_char)) -> Result<(), String> {
     let mut error = null_mut();
     call(&mut error);
+    if error.is_null() {
+        return Ok(());
+    }
     // SAFETY: The text ends in a zero, and is ours to free.
     unsafe {
-        let result =
-            if error.is_null() { Ok(()) } else { Err(CStr::from_ptr(error).to_string_lossy().into()) };
+        let text = CStr::from_ptr(error).to_string_lossy().into();
         ffi::rocksdb_free(error.cast());
-        result
+        Err(text)
     }
 }
 
-/// Within its level.
-pub fn rewrite_file(db: &DB, file: &LiveFile) -> Result<(), String> {
-    let name = CString::new(&*file.name).map_err(|it| it.to_string())?;
-    // SAFETY: The name outlives the call, and each null stands for a default.
+/// On this thread. RocksDB adds any file that the job must not leave out.
+pub fn compact_files(db: &DB, job: &Job) -> Result<(), String> {
+    let names: Result<Vec<_>, _> = job.files.iter().map(|name| CString::new(&**name)).collect();
+    let names = names.map_err(|it| it.to_string())?;
+    let starts = Vec::from_iter(names.iter().map(|name| name.as_ptr()));
+    // SAFETY: The names outlive the call, the options are destroyed once, after it, and each null declines a result.
     checked(|error| unsafe {
+        let options = ffi::rocksdb_compaction_options_create();
+        ffi::rocksdb_compaction_options_set_output_file_size_limit(options, job.file_bytes);
+        ffi::rocksdb_compaction_options_set_allow_trivial_move(options, job.is_move.into());
         ffi::rocksdb_compact_files(
             db.as_raw_ptr(),
-            null(),
-            &name.as_ptr(),
-            1,
-            file.level,
+            options,
+            starts.as_ptr(),
+            starts.len(),
+            job.level,
             0,
             null_mut(),
             null_mut(),
             null_mut(),
             error,
-        )
+        );
+        ffi::rocksdb_compaction_options_destroy(options);
     })
+}
+
+/// The running compaction fails at once, and so does any that begins during `run`.
+pub fn without_compactions<T>(db: &DB, run: impl FnOnce() -> T) -> T {
+    // SAFETY: The database is open.
+    unsafe { tidewell_abort_compactions(db.as_raw_ptr()) };
+    let result = run();
+    // SAFETY: Likewise.
+    unsafe { tidewell_resume_compactions(db.as_raw_ptr()) };
+    result
 }
 
 #[derive(Clone, Copy)]

@@ -2,9 +2,8 @@
 
 use std::sync::Arc;
 
-use rocksdb::properties;
-
 use super::Rocks;
+use super::files::bytes_of;
 use crate::disk::Disk;
 
 /// Any thread may read it, so that the store's own need not.
@@ -16,7 +15,7 @@ impl CompactionGauge {
     }
 
     pub fn debt_bytes(&self) -> u64 {
-        self.0.count(properties::ESTIMATE_PENDING_COMPACTION_BYTES)
+        bytes_of(&self.0.files().new)
     }
 
     pub fn claimed_bytes(&self) -> u64 {
@@ -24,6 +23,6 @@ impl CompactionGauge {
     }
 
     pub fn waiting_files(&self) -> u64 {
-        self.0.first_level_files()
+        self.0.files().new.len() as u64
     }
 }

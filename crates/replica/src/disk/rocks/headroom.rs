@@ -1,60 +1,65 @@
-//! The free disk that compactions need. One deletes its old files only when it has written all the new ones.
+//! The free disk that compactions need, and how far they are behind. One deletes its old files only when it has written all the new ones.
 
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::Mutex;
-use rocksdb::{Options, properties};
+use rocksdb::properties;
 
 use super::Rocks;
+use super::files::{Files, bytes_of};
+use super::plan::Planner;
 use crate::disk::throttle::Backlog;
-use crate::disk::tuning::{self, Scale};
-
-/// Of a compaction that is due. Its thread gives way to all others.
-const LONGEST_WAIT_FOR_A_START: Duration = Duration::from_secs(30);
+use crate::disk::tuning::{self, Limits};
 
 pub(super) struct Headroom {
-    bytes: AtomicU64,
     free_bytes: AtomicU64,
-    pub scale: Mutex<Scale>,
-    /// The number of the set of files that `bytes` is for. Weighing goes through them all.
-    weighed: Mutex<u64>,
-    /// Of the running compactions' new files.
-    written_bytes: AtomicU64,
-    backlog: Mutex<Option<Backlog>>,
-    /// The next compaction of the first level begins before that is full.
-    is_early: AtomicBool,
+    /// With the number of their set. Listing goes through them all.
+    files: Mutex<(u64, Arc<Files>)>,
+    /// Held while measuring.
+    measuring: Mutex<()>,
+    measured: Mutex<Measured>,
+}
+
+#[derive(Clone, Copy)]
+struct Measured {
+    limits: Limits,
+    claim: u64,
+    /// Of the first level.
+    new_bytes: u64,
+    fill: f64,
+    backlog: Option<Backlog>,
 }
 
 impl Headroom {
-    /// RocksDB may compact as soon as it opens, before anyone has told of the free disk.
-    pub fn at_start(state: &Path, options: &mut Options) -> Self {
+    pub fn at_start(state: &Path) -> Self {
         let free = crate::disk::full::free_bytes(state);
-        let scale = Scale::fitting(free, bytes_on_disk(state), f64::INFINITY);
-        scale.set_in(options);
-        let (bytes, weighed, written_bytes, backlog, is_early) = Default::default();
-        Self {
-            bytes,
-            free_bytes: free.into(),
-            scale: scale.into(),
-            weighed,
-            written_bytes,
-            backlog,
-            is_early,
-        }
+        let limits = Limits::fitting(free, bytes_on_disk(state));
+        let measured = Measured { limits, claim: 0, new_bytes: 0, fill: 0.0, backlog: None };
+        let (files, measuring) = Default::default();
+        Self { free_bytes: free.into(), files, measuring, measured: measured.into() }
+    }
+
+    pub fn limits(&self) -> Limits {
+        self.measured.lock().limits
     }
 }
 
 impl Rocks {
-    /// The most that compactions of the present files may add to the disk, as last measured.
-    pub fn room_to_compact(&self) -> u64 {
-        self.headroom.bytes.load(Relaxed)
+    fn measured(&self) -> Measured {
+        *self.headroom.measured.lock()
     }
 
-    /// Compactions are fitted to it at the next measurement.
+    /// The most that compactions of the present files may yet add to the disk, as last measured.
+    pub fn room_to_compact(&self) -> u64 {
+        self.measured().claim
+    }
+
+    /// What files may take. Compactions are fitted to it at the next measurement.
     pub fn note_free_disk(&self, bytes: u64) {
         self.headroom.free_bytes.store(bytes, Relaxed);
     }
@@ -63,112 +68,55 @@ impl Rocks {
         self.headroom.free_bytes.load(Relaxed)
     }
 
-    /// As it would be if the running compactions had written nothing, which is what their claim is measured against.
-    fn free_before_compactions(&self) -> u64 {
-        self.free_disk().saturating_add(self.headroom.written_bytes.load(Relaxed))
-    }
-
-    /// Whether they need more than they were fitted to, as when they lag.
-    pub(super) fn claims_too_much(&self) -> bool {
-        self.room_to_compact() > self.usual_claim()
-    }
-
-    fn usual_claim(&self) -> u64 {
-        self.free_before_compactions() / 10 * 3
-    }
-
-    /// The part of [`Rocks::room_to_compact`] that is on the disk already, or is a backlog.
-    pub fn passing_claim(&self) -> u64 {
-        let (claim, written) = (self.room_to_compact(), self.headroom.written_bytes.load(Relaxed));
-        let excess = self.backlog().map_or(0, |_| claim.saturating_sub(self.usual_claim()));
-        (written + excess).min(claim)
-    }
-
     pub fn backlog(&self) -> Option<Backlog> {
-        *self.headroom.backlog.lock()
+        self.measured().backlog
     }
 
-    /// What new files may add until compactions claim a third of the free disk. Each byte also takes one of that.
-    fn room_for_files(&self) -> u64 {
-        (self.free_before_compactions() / 3).saturating_sub(self.room_to_compact()) / 4 * 3
+    /// How many batches compaction has yet to merge, as last measured. None is worth waiting for while it fails.
+    pub(super) fn awaited_fill(&self) -> f64 {
+        if self.compaction.is_working() { self.measured().fill } else { 0.0 }
     }
 
-    fn is_compaction_due(&self) -> bool {
-        self.count(properties::COMPACTION_PENDING) + self.count(properties::NUM_RUNNING_COMPACTIONS) > 0
-            && self.awaits_compaction(0)
+    /// Whether leaders should take no new work.
+    pub fn is_crowded(&self) -> bool {
+        self.awaited_fill() >= tuning::CROWDED_FILL
     }
 
-    /// Then a further file must wait. A backlog would otherwise claim all of the free disk.
-    pub(super) fn is_working_off_its_claim(&self, waited: Duration) -> bool {
-        self.measure_headroom();
-        self.room_for_files() == 0
-            && self.is_compaction_due()
-            && (waited < LONGEST_WAIT_FOR_A_START || self.count(properties::NUM_RUNNING_COMPACTIONS) > 0)
+    pub(super) fn limits(&self) -> Limits {
+        self.headroom.limits()
     }
 
-    pub(super) fn scale(&self) -> Scale {
-        *self.headroom.scale.lock()
-    }
-
-    /// RocksDB puts a new file as deep as it can. One that spans all keys is there compacted with the whole next level.
-    pub(super) fn would_sink_too_deep(&self, file_bytes: u64) -> bool {
-        self.fit_compactions();
-        file_bytes + self.count(properties::LIVE_SST_FILES_SIZE) > self.scale().compaction_bytes()
-            && self.count(&properties::num_files_at_level(0)) == 0
-    }
-
-    fn fit_compactions(&self) {
-        let (mut scale, free) = (self.headroom.scale.lock(), self.headroom.free_bytes.load(Relaxed));
-        let fitting = Scale::fitting(free, self.count(properties::LIVE_SST_FILES_SIZE), self.leisure.cores());
-        if fitting != *scale && fitting.set_in_open(&self.db) {
-            *scale = fitting;
+    pub(super) fn files(&self) -> Arc<Files> {
+        let (listed, files) = &mut *self.headroom.files.lock();
+        let set = self.count(properties::CURRENT_SUPER_VERSION_NUMBER);
+        if std::mem::replace(listed, set) != set {
+            *files = Files::of(&self.db).into();
+            self.compaction.wake();
         }
+        files.clone()
     }
 
     pub fn measure_headroom(&self) {
-        self.fit_compactions();
-        let mut weighed = self.headroom.weighed.lock();
-        let set = self.count(properties::CURRENT_SUPER_VERSION_NUMBER);
-        if *weighed != set
-            && let Some(room) = self.room_to_rewrite()
-        {
-            *weighed = set;
-            if self.headroom.bytes.swap(room, Relaxed) > room {
-                self.headroom.backlog.lock().iter_mut().for_each(|it| it.since = Instant::now());
-            }
-        }
-        let is_compacting = self.count(properties::NUM_RUNNING_COMPACTIONS) > 0;
-        if is_compacting && self.headroom.is_early.swap(false, Relaxed) {
-            self.compact_first_level_at(tuning::FULL_FIRST_LEVEL_FILES);
-        }
-        let on_disk = if is_compacting { bytes_on_disk(&self.folder.state_path()) } else { 0 };
+        let _alone = self.headroom.measuring.lock();
+        let (before, files) = (self.measured(), self.files());
+        let on_disk = if self.compaction.is_running() { bytes_on_disk(&self.folder.state_path()) } else { 0 };
         let written = on_disk.saturating_sub(self.count(properties::TOTAL_SST_FILES_SIZE));
-        self.headroom.written_bytes.store(written.min(self.room_to_compact()), Relaxed);
-        self.measure_backlog();
-    }
-
-    /// Each compaction of the first level follows the last after the same writes, so one early start shifts them all.
-    pub fn compact_first_at(&self, fill: f64) {
-        self.compact_first_level_at(((fill * tuning::FULL_FIRST_LEVEL_FILES as f64).ceil() as u64).max(2));
-        self.headroom.is_early.store(true, Relaxed);
-    }
-
-    fn compact_first_level_at(&self, files: u64) {
-        // It takes effect even if RocksDB cannot save its options.
-        self.db.set_options(&[("level0_file_num_compaction_trigger", &files.to_string())]).ok();
-    }
-
-    fn measure_backlog(&self) {
-        let files = self.first_level_files();
-        let is_urgent = self.claims_too_much() || files >= tuning::HURRIED_FIRST_LEVEL_FILES;
-        let room_bytes = (is_urgent && self.is_compaction_due()).then(|| {
-            let file_bytes = self.file_bytes.load(Relaxed).min(tuning::USUAL_FILE_BYTES);
-            self.room_for_files().min(tuning::CROWDED_FIRST_LEVEL_FILES.saturating_sub(files) * file_bytes)
+        let limits = Limits::fitting(self.free_disk().saturating_add(written), bytes_of(files.all()));
+        let planner = Planner { files: &files, limits };
+        let (claim, fill, new_bytes) = (planner.claim(), planner.fill(), bytes_of(&files.new));
+        let backlog = (fill >= tuning::BACKLOG_FILL && self.compaction.is_working()).then(|| Backlog {
+            since: before
+                .backlog
+                .filter(|_| new_bytes >= before.new_bytes)
+                .map_or_else(Instant::now, |it| it.since),
+            room_bytes: ((tuning::CROWDED_FILL / fill - 1.0) * new_bytes as f64) as u64,
         });
-        self.leisure.set_behind(room_bytes.is_some());
-        let mut backlog = self.headroom.backlog.lock();
-        let since = backlog.map_or_else(Instant::now, |it| it.since);
-        *backlog = room_bytes.map(|room_bytes| Backlog { since, room_bytes });
+        self.leisure.set_behind(backlog.is_some());
+        *self.headroom.measured.lock() =
+            Measured { limits, claim: claim.saturating_sub(written), new_bytes, fill, backlog };
+        if limits != before.limits {
+            self.compaction.wake();
+        }
     }
 }
 

@@ -4,6 +4,8 @@
 //! The periods come last, and the newest first. So one that has ended lies beyond the range of every new
 //! file: a read of it searches none of those, and their compaction leaves its files alone.
 
+use std::ops::Range;
+
 use rocksdb::{ReadOptions, SliceTransform};
 use smallvec::SmallVec;
 use tidewell_model::SpaceHash;
@@ -15,6 +17,8 @@ pub const RECORDS: u8 = TABLES.len() as u8;
 pub const PERIOD_LIST: u8 = RECORDS + 1;
 /// Sorts just before the records.
 pub const NO_ROW: &[u8] = &[RECORDS];
+
+pub const ALL_KEYS: Range<&[u8]> = &[]..&[u8::MAX];
 
 const FAMILIES: &str = "tidewell.families.1";
 
@@ -44,6 +48,15 @@ pub fn end_key(table: Table, end: Option<&[u8]>) -> StoredKey {
         stored[last] += 1;
     }
     stored
+}
+
+pub fn is_of_a_period(key: &[u8]) -> bool {
+    key.first() == Some(&PERIOD_TABLE)
+}
+
+/// The start of a stored key that names its section. Each period's table is one.
+pub fn section_of(key: &[u8]) -> &[u8] {
+    &key[..key.len().min(if is_of_a_period(key) { 1 + size_of::<Period>() } else { 1 })]
 }
 
 /// The start of a stored key that all rows of its family share: its table, its space's hash and name, and its tag.

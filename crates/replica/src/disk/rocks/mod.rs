@@ -1,9 +1,12 @@
 //! RocksDB, as a keeper of sorted files. No row goes through its write-ahead log or its memtables.
 
 mod bad_files;
-mod cuts;
+mod compaction;
+mod cutter;
 mod emptied;
 mod file_calls;
+mod file_writer;
+mod files;
 #[cfg(test)]
 mod filter_tests;
 mod frozen;
@@ -17,6 +20,7 @@ mod manifest;
 mod new_file;
 mod opening;
 mod periods;
+mod plan;
 mod rewrite;
 mod run_writer;
 mod scrub;
@@ -25,8 +29,8 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -40,11 +44,12 @@ use tidewell_model::{ShardId, SpaceHash};
 
 use self::bad_files::BadFileList;
 pub use self::bad_files::is_failed_read;
+pub use self::compaction::Compactor;
 pub use self::emptied::Shrinkage;
 pub use self::gauge::CompactionGauge;
 pub use self::keys::families;
 use self::keys::{NO_ROW, RECORDS, bounded, end_key, is_within_a_family, row_key};
-use self::new_file::{is_empty_range, read_into_page_cache, write_file};
+use self::new_file::{is_empty_range, write_file};
 use self::opening::open_error;
 pub use self::opening::{check_at_start, is_sound};
 pub use self::rewrite::room_to_rewrite;
@@ -68,11 +73,7 @@ pub struct Rocks {
     pub(super) folder: Arc<DataFolder>,
     /// The caller of [`Rocks::write`] tells it how much time there is.
     pub leisure: Leisure,
-    was_crowded: AtomicBool,
-    /// The mean of the first level's files, after the last write.
-    file_bytes: AtomicU64,
-    /// How many errors of compactions a later write has shown to be harmless.
-    errors_survived: AtomicU64,
+    compaction: compaction::Compaction,
     /// Measuring searches every file, and an idle store asks several times a second. So the answers are kept,
     /// with the number of the set of files that they hold for.
     sizes: Mutex<(u64, Sizes)>,
@@ -87,8 +88,7 @@ pub struct Rocks {
     /// RocksDB has failed to take the last file, which its manifest may name all the same.
     is_in_doubt: AtomicBool,
     writing: Mutex<()>,
-    /// The emptied spaces that are not yet worth a compaction, with their bytes.
-    emptied: Mutex<Sizes>,
+    emptied: Mutex<emptied::Gathered>,
 }
 
 impl Rocks {
@@ -101,12 +101,9 @@ impl Rocks {
 
     fn open_with(folder: &Arc<DataFolder>, mut options: Options) -> Result<Rocks, OpenError> {
         folder.remove_temporaries()?;
-        let leisure = Leisure::default();
-        options.set_compaction_filter_factory(leisure.clone());
+        cutter::install(&mut options);
         let bad_files = Arc::new(BadFileList::read(folder)?);
         listener::list_what_compactions_cannot_read(&mut options, bad_files.clone());
-        let headroom = headroom::Headroom::at_start(&folder.state_path(), &mut options);
-        let expected = ingest::Expected::new(&mut options);
         let open = || {
             let db = DB::open(&options, folder.state_path())?;
             Ok((periods::read_list(&db)?, db))
@@ -116,14 +113,12 @@ impl Rocks {
             periods: periods.into(),
             db,
             folder: folder.clone(),
-            leisure,
-            was_crowded: true.into(),
-            file_bytes: 0.into(),
-            errors_survived: AtomicU64::default(),
+            leisure: Leisure::default(),
+            compaction: Default::default(),
             sizes: Mutex::default(),
             bad_files,
-            headroom,
-            expected,
+            headroom: headroom::Headroom::at_start(&folder.state_path()),
+            expected: Default::default(),
             is_obstructed: false.into(),
             awaits_reads: false.into(),
             is_in_doubt: false.into(),
@@ -169,14 +164,11 @@ impl Rocks {
         for (period, start, end) in expired {
             self.drop_files(period, start, end).map_err(write_error)?;
         }
-        // The writer drops its file from the page cache, but these are the rows most likely to be read.
-        read_into_page_cache(&path, &mut stints).ok();
-        let file_bytes = fs::metadata(&path).map_err(io_error)?.len();
         self.wait_for_compaction();
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
-        let errors = self.count(properties::BACKGROUND_ERRORS);
-        if is_obstructed || self.would_sink_too_deep(file_bytes) {
+        // RocksDB puts a new file as deep as it can, where one that spans all keys would join all stacks.
+        if is_obstructed || self.count(&properties::num_files_at_level(0)) == 0 {
             self.shield_from_search().map_err(write_error)?;
         }
         self.db.ingest_external_file_opts(&options, vec![path]).map_err(|error| {
@@ -187,11 +179,8 @@ impl Rocks {
         })?;
         self.is_in_doubt.store(false, Relaxed);
         self.note_sequence();
-        self.errors_survived.store(errors, Relaxed);
-        self.weigh_files();
         self.measure_headroom();
-        self.leisure.end_write_back(stints, if self.claims_too_much() { 1.0 } else { self.compaction_lag() });
-        self.check_crowding();
+        self.leisure.end_write_back(stints, tuning::compaction_lag(self.awaited_fill()));
         Ok(())
     }
 
@@ -203,17 +192,7 @@ impl Rocks {
     /// RocksDB reads its files, newest first, until one has a key in the new file's range. This makes the newest one
     /// such a file, without reading any other. It waits while the disk cannot read that one.
     fn shield_from_search(&self) -> Result<(), rocksdb::Error> {
-        // RocksDB would hold these back until a compaction succeeds, which none may. Rows wait in `wait_for_compaction`.
-        self.db.set_options(&[
-            ("level0_slowdown_writes_trigger", "1000000000"),
-            ("level0_stop_writes_trigger", "1000000000"),
-            ("max_write_buffer_number", "8"),
-            ("soft_pending_compaction_bytes_limit", "0"),
-            ("hard_pending_compaction_bytes_limit", "0"),
-        ])?;
-        let mut options = rocksdb::WriteOptions::default();
-        options.disable_wal(true);
-        self.db.delete_opt(NO_ROW, &options)?;
+        self.db.delete_opt(NO_ROW, &unlogged())?;
         // RocksDB does not repeat a flush that has failed, so its own wait would never end.
         let mut unawaited = rocksdb::FlushOptions::default();
         unawaited.set_wait(false);
@@ -223,53 +202,19 @@ impl Rocks {
             if self.count(properties::NUM_IMMUTABLE_MEM_TABLE) == 0 {
                 return Ok(());
             }
-            // This fails once RocksDB has given up.
-            self.db.write_opt(rocksdb::WriteBatch::default(), &options)?;
+            self.check_for_fatal_error()?;
         }
     }
 
-    fn compaction_lag(&self) -> f64 {
-        let files = self.count(&properties::num_files_at_level(0));
-        tuning::compaction_lag(self.scale().first_level_fill(files, files * self.file_bytes.load(Relaxed)))
+    /// Fails once RocksDB has given up.
+    fn check_for_fatal_error(&self) -> Result<(), rocksdb::Error> {
+        self.db.write_opt(rocksdb::WriteBatch::default(), &unlogged())
     }
 
-    fn weigh_files(&self) {
-        let files = self.db.live_files().unwrap_or_default();
-        let sizes = || files.iter().filter(|file| file.level == 0).map(|file| file.size);
-        self.file_bytes.store((sizes().sum::<usize>() / sizes().count().max(1)) as u64, Relaxed);
-    }
-
-    /// Large files count for more, so that a bulk load's backlog takes no more of the disk than any other.
-    fn first_level_files(&self) -> u64 {
-        let files = self.count(&properties::num_files_at_level(0));
-        files.max(files * self.file_bytes.load(Relaxed) / tuning::USUAL_FILE_BYTES)
-    }
-
-    /// RocksDB holds back only the writes that go to its memtables.
     fn wait_for_compaction(&self) {
-        let began = std::time::Instant::now();
-        while self.awaits_compaction(tuning::MAX_FIRST_LEVEL_FILES)
-            || self.is_working_off_its_claim(began.elapsed())
-        {
-            std::thread::sleep((began.elapsed() / 8).clamp(COMPACTION_POLL, 20 * COMPACTION_POLL));
+        while self.awaited_fill() >= tuning::MOST_FILL {
+            std::thread::sleep(COMPACTION_POLL);
         }
-    }
-
-    /// Whether compaction is behind. Asks RocksDB only if it was so after the last write, and ever since.
-    pub fn is_crowded(&self) -> bool {
-        self.was_crowded.load(Relaxed) && self.check_crowding()
-    }
-
-    fn check_crowding(&self) -> bool {
-        let is_crowded = self.awaits_compaction(tuning::CROWDED_FIRST_LEVEL_FILES);
-        self.was_crowded.store(is_crowded, Relaxed);
-        is_crowded
-    }
-
-    /// After an error none may come. The next write then fails, or shows that RocksDB goes on.
-    fn awaits_compaction(&self, first_level_files: u64) -> bool {
-        self.first_level_files() >= first_level_files
-            && self.count(properties::BACKGROUND_ERRORS) == self.errors_survived.load(Relaxed)
     }
 
     fn count(&self, property: &properties::PropName) -> u64 {
@@ -402,6 +347,12 @@ fn group_of_record(key: &[u8]) -> Option<ShardId> {
     key[1..].try_into().ok().map(ShardId::from_be_bytes)
 }
 
-fn write_error(error: rocksdb::Error) -> WriteError {
+fn unlogged() -> rocksdb::WriteOptions {
+    let mut options = rocksdb::WriteOptions::default();
+    options.disable_wal(true);
+    options
+}
+
+fn write_error(error: impl std::fmt::Display) -> WriteError {
     WriteError(format!("state: {error}"))
 }

@@ -1,28 +1,14 @@
 //! Writes a batch as one sorted file, for RocksDB to take over.
 
-use std::fs::File;
-use std::io::{self, Read};
 use std::path::Path;
 
-use rocksdb::SstFileWriter;
 use tidewell_model::storage::Table;
 
+use super::file_writer::FileWriter;
 use super::keys::{NO_ROW, PERIOD_LIST, RECORDS, end_key, row_key, stored_key};
 use crate::EngineWrite;
 use crate::disk::leisure::Stints;
 use crate::disk::tuning;
-
-const READ_BACK_BYTES: usize = 512 << 10;
-
-/// In small pieces. The kernel would read megabytes ahead, and the log's syncs would wait behind those.
-pub fn read_into_page_cache(path: &Path, stints: &mut Stints) -> io::Result<()> {
-    let (mut file, mut piece) = (File::open(path)?, vec![0; READ_BACK_BYTES]);
-    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random)?;
-    while let bytes @ 1.. = file.read(&mut piece)? {
-        stints.count(bytes);
-    }
-    Ok(())
-}
 
 pub fn is_empty_range(write: &EngineWrite<'_>) -> bool {
     use EngineWrite::{DeleteRange, Expire};
@@ -35,10 +21,8 @@ pub fn write_file<'a>(
     (period_list, must_list): (&[u8], bool),
     spans_no_row: bool,
     stints: &mut Stints,
-) -> Result<(), rocksdb::Error> {
-    let options = tuning::new_file();
-    let mut file = SstFileWriter::create(&options);
-    file.open(path)?;
+) -> Result<(), String> {
+    let mut file = FileWriter::create(path, &tuning::new_file())?;
     if spans_no_row {
         file.delete_range(NO_ROW, &[NO_ROW, &[0]].concat())?;
     }
@@ -48,23 +32,22 @@ pub fn write_file<'a>(
         | EngineWrite::Delete { table: Table::Period(_), .. } = write
             && let Some(list) = period_list.take()
         {
-            file.put([PERIOD_LIST], list)?;
+            file.put(&[PERIOD_LIST], list)?;
         }
         stints.count(if let EngineWrite::Put { value, .. } = write { value.len() } else { 0 });
         match write {
-            EngineWrite::Put { table, key, value } => file.put(row_key(table, key), value),
-            EngineWrite::Delete { table, key } => file.delete(row_key(table, key)),
+            EngineWrite::Put { table, key, value } => file.put(&row_key(table, key), value),
+            EngineWrite::Delete { table, key } => file.delete(&row_key(table, key)),
             EngineWrite::DeleteRange { table, start, end } => {
-                file.delete_range(row_key(table, start), end_key(table, end))
+                file.delete_range(&row_key(table, start), &end_key(table, end))
             }
-            EngineWrite::Expire { period, start, end } => {
-                file.delete_range(row_key(Table::Period(period), start), end_key(Table::Period(period), end))
-            }
+            EngineWrite::Expire { period, start, end } => file
+                .delete_range(&row_key(Table::Period(period), start), &end_key(Table::Period(period), end)),
             EngineWrite::Record { group, record } => {
-                file.put(stored_key(RECORDS, &group.to_be_bytes()), record)
+                file.put(&stored_key(RECORDS, &group.to_be_bytes()), record)
             }
         }?;
     }
-    period_list.filter(|_| must_list).map(|list| file.put([PERIOD_LIST], list)).transpose()?;
+    period_list.filter(|_| must_list).map(|list| file.put(&[PERIOD_LIST], list)).transpose()?;
     file.finish()
 }

@@ -52,7 +52,6 @@ impl Rocks {
         end: Option<&[u8]>,
     ) -> Result<(), rocksdb::Error> {
         let table = Table::Period(period);
-        // RocksDB includes the end, which is no row's key.
-        self.db.delete_file_in_range(row_key(table, start), end_key(table, end))
+        self.unlink_files(&row_key(table, start), &end_key(table, end))
     }
 }

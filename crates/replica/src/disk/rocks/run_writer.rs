@@ -1,28 +1,18 @@
 //! Writes an import's rows as compressed files, like those that a compaction leaves in the last level.
 
-use std::path::PathBuf;
-
-use rocksdb::{Options, SstFileWriter};
 use tempfile::TempDir;
 
 use super::Rocks;
+use super::file_writer::FileWriter;
 use super::ingest::Run;
 use super::keys::row_key;
 use crate::command::Rows;
 use crate::disk::leisure::Stints;
 use crate::disk::tuning;
 
-self_cell::self_cell!(
-    struct OpenFile {
-        owner: Options,
-        #[covariant]
-        dependent: SstFileWriter,
-    }
-);
-
 pub struct RunWriter {
     /// The last file of the last run.
-    open: Option<OpenFile>,
+    open: Option<FileWriter>,
     runs: Vec<Run>,
     file_bytes: u64,
     folder: TempDir,
@@ -31,7 +21,7 @@ pub struct RunWriter {
 impl RunWriter {
     pub fn new(rocks: &Rocks) -> Result<Self, String> {
         let folder = rocks.folder.new_temporary().map_err(|error| error.to_string())?;
-        Ok(Self { open: None, runs: Vec::new(), file_bytes: rocks.scale().file_bytes(), folder })
+        Ok(Self { open: None, runs: Vec::new(), file_bytes: rocks.limits().file_bytes, folder })
     }
 
     /// A file holds one table, or it would span other shards' rows.
@@ -46,8 +36,8 @@ impl RunWriter {
                 Some(file) => file,
                 None => self.begin_file()?,
             };
-            file.with_dependent_mut(|_, file| file.put(row_key(row.table, row.key), value))?;
-            if file.borrow_dependent().file_size() >= self.file_bytes {
+            file.put(&row_key(row.table, row.key), value)?;
+            if file.bytes() >= self.file_bytes {
                 self.end_file()?;
             }
             stints.count(value.len());
@@ -58,7 +48,7 @@ impl RunWriter {
     /// On the disk so far.
     pub fn bytes(&self) -> u64 {
         let ended = self.runs.iter().flat_map(|run| &run.files).map(|(_, bytes)| bytes).sum::<u64>();
-        ended + self.open.as_ref().map_or(0, |file| file.borrow_dependent().file_size())
+        ended + self.open.as_ref().map_or(0, FileWriter::bytes)
     }
 
     /// The files are synced, and last as long as the folder.
@@ -67,22 +57,19 @@ impl RunWriter {
         Ok((self.runs, self.folder))
     }
 
-    fn begin_file(&mut self) -> Result<&mut OpenFile, rocksdb::Error> {
+    fn begin_file(&mut self) -> Result<&mut FileWriter, String> {
         let number = self.runs.len();
         let files = &mut self.runs[number - 1].files;
-        let path: PathBuf = self.folder.path().join(format!("{number}-{}", files.len()));
-        let file = self
-            .open
-            .insert(OpenFile::new(tuning::imported_file(), |options| SstFileWriter::create(options)));
-        file.borrow_dependent().open(&path)?;
+        let path = self.folder.path().join(format!("{number}-{}", files.len()));
+        let file = FileWriter::create(&path, &tuning::imported_file())?;
         files.push((path, 0));
-        Ok(file)
+        Ok(self.open.insert(file))
     }
 
-    fn end_file(&mut self) -> Result<(), rocksdb::Error> {
+    fn end_file(&mut self) -> Result<(), String> {
         let last = self.runs.last_mut().and_then(|run| run.files.last_mut());
-        let Some((mut file, (_, bytes))) = self.open.take().zip(last) else { return Ok(()) };
-        *bytes = file.borrow_dependent().file_size();
-        file.with_dependent_mut(|_, file| file.finish())
+        let Some((file, (_, bytes))) = self.open.take().zip(last) else { return Ok(()) };
+        *bytes = file.bytes();
+        file.finish()
     }
 }

@@ -3,9 +3,12 @@ use std::path::Path;
 use std::time::Instant;
 
 use super::*;
+use crate::disk::tuning::BATCH_FILES;
 
-fn open(dir: &Path) -> Rocks {
-    Rocks::open(&Arc::new(DataFolder::lock(dir, "store").unwrap()), true, &Budget::of(64 << 20)).unwrap()
+fn open(dir: &Path) -> Arc<Rocks> {
+    Rocks::open(&Arc::new(DataFolder::lock(dir, "store").unwrap()), true, &Budget::of(64 << 20))
+        .unwrap()
+        .into()
 }
 
 #[test]
@@ -19,15 +22,15 @@ fn a_size_that_was_asked_for_before_follows_each_write() {
     }
 }
 
-fn write_files(rocks: &Rocks, count: u64) {
+/// Every real batch has one.
+const RECORD: EngineWrite<'_> = EngineWrite::Record { group: 1, record: b"record" };
+const MOST_FILES: usize = (tuning::MOST_FILL * BATCH_FILES as f64) as usize;
+
+fn write_files(rocks: &Rocks, count: usize) {
     for _ in 0..count {
         let put = EngineWrite::Put { table: Table::Data, key: b"key", value: b"value" };
-        rocks.write([put].into_iter()).unwrap();
+        rocks.write([put, RECORD].into_iter()).unwrap();
     }
-}
-
-fn let_compact(rocks: &Rocks, may: bool) {
-    rocks.db.set_options(&[("disable_auto_compactions", &(!may).to_string())]).unwrap();
 }
 
 fn wait_until(what: &str, is_so: impl Fn() -> bool) {
@@ -53,32 +56,36 @@ fn a_probe_finds_just_the_stored_keys_however_far_apart_it_asks() {
     }
 }
 
+/// It works, but its jobs wait for as long as the second part lives.
+fn held_compactor(rocks: &Arc<Rocks>) -> (Compactor, impl Drop) {
+    let turn = rocks.compaction.take_turn();
+    (Compactor::start(rocks).unwrap(), turn)
+}
+
 #[test]
-fn large_files_crowd_the_first_level_sooner() {
+fn large_files_crowd_the_first_level_of_a_small_disk_sooner() {
     let dir = tempfile::tempdir().unwrap();
     let rocks = open(dir.path());
-    rocks.db.set_options(&[("disable_auto_compactions", "true")]).unwrap();
+    let (_compactor, _turn) = held_compactor(&rocks);
     let row = EngineWrite::Put { table: Table::Data, key: b"key", value: &[7; 100_000] };
-    // The first goes to the last level.
-    (0..=tuning::CROWDED_FIRST_LEVEL_FILES / 2).for_each(|_| rocks.write([row].into_iter()).unwrap());
-    assert_eq!(rocks.file_bytes.load(Relaxed) / 100_000, 1);
-    assert!(!rocks.check_crowding());
-    rocks.file_bytes.store(2 * tuning::USUAL_FILE_BYTES, Relaxed);
-    assert!(rocks.check_crowding());
+    (0..BATCH_FILES).for_each(|_| rocks.write([row, RECORD].into_iter()).unwrap());
+    assert!(!rocks.is_crowded());
+    rocks.note_free_disk(4_000_000);
+    rocks.measure_headroom();
+    assert!(rocks.is_crowded());
 }
 
 #[test]
 fn writes_go_on_while_it_is_crowded_and_compaction_alone_ends_that() {
     let dir = tempfile::tempdir().unwrap();
     let rocks = open(dir.path());
+    let (_compactor, turn) = held_compactor(&rocks);
     assert!(!rocks.is_crowded());
-
-    let_compact(&rocks, false);
-    write_files(&rocks, tuning::MAX_FIRST_LEVEL_FILES);
+    write_files(&rocks, MOST_FILES - 1);
     assert!(rocks.is_crowded());
-
-    let_compact(&rocks, true);
+    drop(turn);
     wait_until("the first level is compacted", || !rocks.is_crowded());
+    assert!(rocks.files().new.len() < MOST_FILES - BATCH_FILES);
 }
 
 #[test]
@@ -88,51 +95,51 @@ fn it_can_be_crowded_again_after_a_compaction_has_failed_and_recovered() {
     let mut options = tuning::database(&Budget::of(64 << 20), true);
     // Lets RocksDB go on after any error, as it does after a passing lack of space.
     options.set_paranoid_checks(false);
-    let rocks = Rocks::open_with(&folder, options).unwrap();
-    let_compact(&rocks, false);
-    write_files(&rocks, tuning::FULL_FIRST_LEVEL_FILES + 1);
+    let rocks = Arc::new(Rocks::open_with(&folder, options).unwrap());
+    write_files(&rocks, BATCH_FILES + 1);
 
     let numbers = rocks.db.live_files().unwrap().into_iter().map(|file| file.name[1..7].parse::<u64>());
     let next = numbers.map(Result::unwrap).max().unwrap() + 1;
     let obstacle = |number| folder.state_path().join(format!("{number:06}.sst"));
     (next..next + 20).for_each(|number| fs::create_dir(obstacle(number)).unwrap());
-    let_compact(&rocks, true);
-    wait_until("a compaction fails", || rocks.count(properties::BACKGROUND_ERRORS) > 0);
+    let _compactor = Compactor::start(&rocks).unwrap();
+    wait_until("a compaction fails", || !rocks.compaction.is_working());
     // RocksDB may have removed some itself.
     (next..next + 20).for_each(|number| drop(fs::remove_dir(obstacle(number))));
-    wait_until("one succeeds", || rocks.count(&properties::num_files_at_level(0)) == 0);
+    wait_until("one succeeds", || rocks.files().new.is_empty() && rocks.compaction.is_working());
 
-    let_compact(&rocks, false);
-    write_files(&rocks, tuning::CROWDED_FIRST_LEVEL_FILES + 1);
+    let _turn = rocks.compaction.take_turn();
+    write_files(&rocks, MOST_FILES - 1);
     assert!(rocks.is_crowded());
 }
 
 #[test]
 fn an_expired_period_loses_its_files_without_a_compaction_and_later_rows_stay() {
     let dir = tempfile::tempdir().unwrap();
-    let (rocks, [old, new]) = (Arc::new(open(dir.path())), [1, 2].map(Period::from));
+    let (rocks, [old, new]) = (open(dir.path()), [1, 2].map(Period::from));
     let write = |period, writes: &[EngineWrite<'_>]| {
         rocks.admit([period].into_iter());
         rocks.write(writes.iter().copied()).unwrap();
     };
-    let keys: Vec<_> = (0..4_000u64).map(|number| [number.to_be_bytes(), [1; 8]].concat()).collect();
-    let put = |period, key| EngineWrite::Put { table: Table::Period(period), key, value: &[7; 100] };
+    let keys: Vec<_> = (0..400u64).map(|number| [number.to_be_bytes(), [1; 8]].concat()).collect();
+    let value = &Vec::from_iter(rand::random_iter::<u8>().take(9_000));
+    let put = |period, key| EngineWrite::Put { table: Table::Period(period), key, value };
     for period in [old, new] {
         write(period, &keys.iter().map(|key| put(period, key)).collect::<Vec<_>>());
     }
-    let small = [("target_file_size_base", "16384"), ("disable_auto_compactions", "true")];
-    rocks.db.set_options(&small).unwrap();
-    rocks.db.compact_range::<&[u8], &[u8]>(None, None);
+    rocks.note_free_disk(0);
+    rocks.measure_headroom();
+    assert!(rocks.rewrite());
     let whole = rocks.size(HashRange::ALL);
 
-    let middle = 2_000u64.to_be_bytes();
+    let middle = 200u64.to_be_bytes();
     write(
         old,
         &[EngineWrite::Expire { period: old, start: &[0; 8], end: Some(&middle) }, put(old, &keys[9])],
     );
     assert!((70..80).contains(&(100 * rocks.size(HashRange::ALL) / whole)));
     let has = |period, at: usize| rocks.snapshot().get(Table::Period(period), &keys[at]).unwrap().is_some();
-    assert!((0..keys.len()).all(|at| has(new, at) && has(old, at) == (at == 9 || at >= 2_000)));
+    assert!((0..keys.len()).all(|at| has(new, at) && has(old, at) == (at == 9 || at >= 200)));
 
     write(new, &[EngineWrite::Expire { period: old, start: &[0; 8], end: None }]);
     write(new, &[put(new, &keys[0])]);
@@ -143,7 +150,9 @@ fn an_expired_period_loses_its_files_without_a_compaction_and_later_rows_stay() 
 fn write_noise(rocks: &Rocks, rows: impl Iterator<Item = u64>) -> u64 {
     let keys = Vec::from_iter(rows.map(|row| [7, row].map(u64::to_be_bytes).concat()));
     let (value, before) = (&Vec::from_iter(rand::random_iter::<u8>().take(60_000)), bytes_in_files(rocks));
-    rocks.write(keys.iter().map(|key| EngineWrite::Put { table: Table::Data, key, value })).unwrap();
+    rocks
+        .write(keys.iter().map(|key| EngineWrite::Put { table: Table::Data, key, value }).chain([RECORD]))
+        .unwrap();
     bytes_in_files(rocks) - before
 }
 
@@ -161,22 +170,21 @@ fn bytes_in_files(rocks: &Rocks) -> u64 {
 fn dropping_a_damaged_copys_rows_does_not_cost_the_whole_state() {
     for restarts in [false, true] {
         let dir = tempfile::tempdir().unwrap();
-        let rocks = open(dir.path());
+        let mut rocks = open(dir.path());
         write_a_bad_block(&rocks);
-        let mut rocks = Arc::new(rocks);
         let all = Scan { table: Table::Data, start: &[], end: None, reverse: false };
         assert!(rocks.snapshot().scan(all, &mut |_, _| true).is_err());
         if restarts {
             drop(rocks);
-            rocks = Arc::new(open(dir.path()));
+            rocks = open(dir.path());
         }
 
         let drop_rows = EngineWrite::DeleteRange { table: Table::Data, start: &[], end: None };
         let mut shrinkage = Shrinkage::default();
-        shrinkage.count(&rocks, &drop_rows);
+        shrinkage.count(&drop_rows);
         assert!(!shrinkage.is_empty());
         rocks.write([drop_rows, EngineWrite::Record { group: 1, record: b"partial" }].into_iter()).unwrap();
-        rocks.compact_emptied(shrinkage);
+        rocks.compact_emptied(shrinkage.written(&rocks));
         write_files(&rocks, 1);
     }
 }
@@ -184,7 +192,7 @@ fn dropping_a_damaged_copys_rows_does_not_cost_the_whole_state() {
 #[test]
 fn a_file_in_which_a_read_has_failed_is_known_as_bad_after_a_restart() {
     let dir = tempfile::tempdir().unwrap();
-    let rocks = Arc::new(open(dir.path()));
+    let rocks = open(dir.path());
     write_a_bad_block(&rocks);
     assert_eq!(rocks.bad_file(), None);
     let all = Scan { table: Table::Data, start: &[], end: None, reverse: false };
@@ -196,12 +204,13 @@ fn a_file_in_which_a_read_has_failed_is_known_as_bad_after_a_restart() {
 #[test]
 fn a_compaction_that_meets_a_bad_block_lists_the_file_and_writes_go_on() {
     let dir = tempfile::tempdir().unwrap();
-    let rocks = Arc::new(open(dir.path()));
+    let rocks = open(dir.path());
     write_a_bad_block(&rocks);
     let (table, key, value) = (Table::Data, &[7, 1].map(u64::to_be_bytes).concat(), &vec![7; 500_000]);
+    let _compactor = Compactor::start(&rocks).unwrap();
     // The first level cannot hold this many files, so the writes wait for its compaction.
-    for _ in 0..tuning::MAX_FIRST_LEVEL_FILES + 3 {
-        rocks.write([EngineWrite::Put { table, key, value }].into_iter()).unwrap();
+    for _ in 0..MOST_FILES + 3 {
+        rocks.write([EngineWrite::Put { table, key, value }, RECORD].into_iter()).unwrap();
     }
     assert!(rocks.bad_file().is_some() && !DataFolder::is_noted_as_damaged(dir.path()));
     assert!(rocks.snapshot().get(table, key).unwrap().unwrap() == value[..]);
@@ -210,20 +219,19 @@ fn a_compaction_that_meets_a_bad_block_lists_the_file_and_writes_go_on() {
 #[test]
 fn a_write_gets_round_a_bad_block_however_many_files_await_compaction() {
     let dir = tempfile::tempdir().unwrap();
-    let rocks = Arc::new(open(dir.path()));
-    let_compact(&rocks, false);
+    let rocks = open(dir.path());
     write_a_bad_block(&rocks);
     let (table, key, value) = (Table::Data, &[7, 1].map(u64::to_be_bytes).concat(), &vec![7; 500_000]);
-    let put = [EngineWrite::Put { table, key, value }];
-    (0..tuning::MAX_FIRST_LEVEL_FILES - 1).for_each(|_| rocks.write(put.into_iter()).unwrap());
-    let_compact(&rocks, true);
+    let put = [EngineWrite::Put { table, key, value }, RECORD];
+    (0..MOST_FILES - 1).for_each(|_| rocks.write(put.into_iter()).unwrap());
+    let _compactor = Compactor::start(&rocks).unwrap();
     // Each adds a file, up to more than the 36 at which RocksDB stops writes by default.
     let shielding = rocks.clone();
     let thread = std::thread::spawn(move || (0..40).for_each(|_| shielding.shield_from_search().unwrap()));
     wait_until("the shields are written", || thread.is_finished());
     thread.join().unwrap();
     rocks.write(put.into_iter()).unwrap();
-    assert!(rocks.first_level_files() > 40 && rocks.bad_file().is_some());
+    assert!(rocks.files().new.len() > 40 && rocks.bad_file().is_some());
 }
 
 /// As after a sync of the manifest that reported an error: it has the record, and the folder has only the inputs.
@@ -249,11 +257,10 @@ fn a_state_opens_without_the_output_of_a_compaction_whose_inputs_are_left() {
 fn a_compaction_that_cannot_write_still_stops_all_writes() {
     let dir = tempfile::tempdir().unwrap();
     let rocks = open(dir.path());
-    let_compact(&rocks, false);
-    write_files(&rocks, tuning::FULL_FIRST_LEVEL_FILES + 1);
+    write_files(&rocks, BATCH_FILES + 1);
     let (state, elsewhere) = (rocks.folder.state_path(), dir.path().join("elsewhere"));
     fs::rename(&state, &elsewhere).unwrap();
-    rocks.db.compact_range::<&[u8], &[u8]>(None, None);
+    assert!(!rocks.rewrite());
     fs::rename(&elsewhere, &state).unwrap();
     assert!(rocks.write([EngineWrite::Record { group: 1, record: b"record" }].into_iter()).is_err());
     assert!(rocks.bad_file().is_none() && !DataFolder::is_noted_as_damaged(dir.path()));
@@ -263,12 +270,12 @@ fn a_compaction_that_cannot_write_still_stops_all_writes() {
 #[test]
 fn the_room_that_a_compaction_takes_is_claimed_beforehand_and_given_up_with_the_rows() {
     let dir = tempfile::tempdir().unwrap();
-    let (rocks, files) = (open(dir.path()), tuning::FULL_FIRST_LEVEL_FILES + 1);
-    let_compact(&rocks, false);
+    let (rocks, files) = (open(dir.path()), BATCH_FILES as u64 + 1);
     let old: u64 = (0..files).map(|file| write_noise(&rocks, (0..5).map(|row| row * files + file))).sum();
     let claimed = rocks.room_to_compact();
-    let_compact(&rocks, true);
-    wait_until("the first level is compacted", || rocks.first_level_files() == 0);
+    let compactor = Compactor::start(&rocks).unwrap();
+    wait_until("the first level is compacted", || rocks.files().new.is_empty());
+    drop(compactor);
     assert!((bytes_in_files(&rocks)..=old).contains(&claimed));
 
     rocks
@@ -426,8 +433,6 @@ fn the_records_outlast_damage_at_the_end_of_a_file_unless_they_are_outdated() {
         let write = |contents| {
             rocks.write([EngineWrite::Record { group: 1, record: &record(contents) }].into_iter()).unwrap()
         };
-        // A compaction would mend the file.
-        let_compact(rocks, false);
         write(Contents::Whole);
         let file = folder.state_path().join(&rocks.db.live_files().unwrap()[0].name[1..]);
         let file = fs::File::options().write(true).open(file).unwrap();
@@ -445,7 +450,7 @@ fn the_records_outlast_damage_at_the_end_of_a_file_unless_they_are_outdated() {
 #[test]
 fn the_scrub_takes_no_file_for_damaged_that_is_deleted_and_shortened_under_it() {
     let dir = tempfile::tempdir().unwrap();
-    let rocks = Arc::new(open(dir.path()));
+    let rocks = open(dir.path());
     write_noise(&rocks, 0..100);
     let shortenings = std::cell::Cell::new(0);
     // As a compaction and then the reclaimer do, in three readings running.
@@ -468,7 +473,9 @@ fn the_scrub_takes_no_file_for_damaged_that_is_deleted_and_shortened_under_it() 
 /// It spans all keys.
 fn write_small_rows(rocks: &Rocks, count: usize, value: &[u8]) {
     let keys = BTreeSet::<[u8; 16]>::from_iter(rand::random_iter().take(count));
-    rocks.write(keys.iter().map(|key| EngineWrite::Put { table: Table::Data, key, value })).unwrap();
+    rocks
+        .write(keys.iter().map(|key| EngineWrite::Put { table: Table::Data, key, value }).chain([RECORD]))
+        .unwrap();
 }
 
 #[test]
@@ -477,6 +484,7 @@ fn compactions_that_lag_claim_at_most_half_of_the_free_disk() {
     let dir = tempfile::tempdir().unwrap();
     let rocks = open(dir.path());
     rocks.note_free_disk(FREE);
+    let _compactor = Compactor::start(&rocks).unwrap();
     for file in 0..60 {
         write_small_rows(&rocks, 20_000, &[7; 20]);
         assert!(rocks.room_to_compact() <= FREE / 2, "{} at file {file}", rocks.room_to_compact());
@@ -484,22 +492,56 @@ fn compactions_that_lag_claim_at_most_half_of_the_free_disk() {
 }
 
 #[test]
-fn the_room_for_compactions_is_enough_if_an_empty_level_is_dropped() {
+fn a_dropped_copy_loses_its_own_files_unread_and_no_other_is_rewritten() {
     let dir = tempfile::tempdir().unwrap();
     let rocks = open(dir.path());
-    let fit_to = |free| {
-        rocks.note_free_disk(free);
-        rocks.measure_headroom();
-        rocks.count(properties::BASE_LEVEL)
-    };
-    // With a level above it, the last one is compressed, to a little more than that level may hold.
-    write_small_rows(&rocks, 40_000, &[7; 200]);
-    fit_to(10 << 20);
+    rocks.note_free_disk(64 << 20);
+    write_noise(&rocks, 0..400);
     assert!(rocks.rewrite());
-    assert_eq!(fit_to(10 << 20), 5);
-    let claimed = rocks.room_to_compact();
-    assert_eq!(fit_to(20 << 20), 6);
-    assert!(rocks.rewrite());
-    let written = rocks.count(properties::LIVE_SST_FILES_SIZE);
-    assert!(written > 7_000_000 && written <= claimed, "{written} of {claimed}");
+    let (before, [start, end]) =
+        (rocks.files(), [100, 300].map(|row| [7, row].map(u64::to_be_bytes).concat()));
+    let (deletion, mut shrinkage) = (
+        EngineWrite::DeleteRange { table: Table::Data, start: &start, end: Some(&end) },
+        Shrinkage::default(),
+    );
+    shrinkage.count(&deletion);
+    rocks.write([deletion, RECORD].into_iter()).unwrap();
+    rocks.compact_emptied(shrinkage.written(&rocks));
+
+    let after = rocks.files();
+    assert!(
+        after.stacks.iter().flat_map(|it| &it.files).all(|it| before.all().any(|old| old.name == it.name))
+    );
+    assert!((50..60).contains(&(100 * files::bytes_of(after.all()) / files::bytes_of(before.all()))));
+    let has = |row: u64| rocks.snapshot().get(Table::Data, &[7, row].map(u64::to_be_bytes).concat()).unwrap();
+    assert!((0..400).all(|row| has(row).is_none() == (100..300).contains(&row)));
+}
+
+/// As a leveled compaction leaves them, where each file overlaps two of the level below.
+#[test]
+fn files_that_all_overlap_are_parted_into_small_stacks_and_keep_their_rows() {
+    let dir = tempfile::tempdir().unwrap();
+    let rocks = open(dir.path());
+    rocks.note_free_disk(16 << 20);
+    let key = |row: u64| [7, row].map(u64::to_be_bytes).concat();
+    let value =
+        |edition: u64| [vec![edition as u8], Vec::from_iter(rand::random_iter().take(10_000))].concat();
+    for (edition, first) in itertools::iproduct!(0..6, (0..400).step_by(20)) {
+        let path = dir.path().join(format!("{edition}-{first}"));
+        let mut file = file_writer::FileWriter::create(&path, &tuning::imported_file()).unwrap();
+        let rows = (first..first + 20).map(|row| row + 3 * edition);
+        rows.for_each(|row| file.put(&row_key(Table::Data, &key(row)), &value(edition)).unwrap());
+        file.finish().unwrap();
+        rocks.db.ingest_external_file(vec![path]).unwrap();
+    }
+    rocks.measure_headroom();
+    assert!(rocks.files().stacks.len() == 1 && rocks.room_to_compact() < 2 << 20);
+
+    let _compactor = Compactor::start(&rocks).unwrap();
+    let is_settled = |stack: &files::Stack| stack.files[0].level > 1 && stack.bytes < 2 << 20;
+    wait_until("the stacks are small", || rocks.files().stacks.iter().all(is_settled));
+    for row in 0..415 {
+        let stored = rocks.snapshot().get(Table::Data, &key(row)).unwrap().unwrap();
+        assert_eq!(u64::from(stored[0]), (row / 3).min(5));
+    }
 }

@@ -1,0 +1,160 @@
+//! Which files to merge. See `journal/stacks.md`.
+//!
+//! Every new file spans all keys. A batch of them is merged into the second level, and cut into one file for each [`Stack`].
+//! Each of those then moves down onto its stack, which has room for five runs. When there is none, the newest runs are
+//! merged. So a row is rewritten a few times, no job is much larger than a batch, and sections never share a file.
+
+use itertools::Itertools;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::files::{File, Files, Stack, bytes_of};
+use super::keys::{is_of_a_period, section_of};
+use crate::disk::tuning::{BATCH_FILES, LAST_LEVEL, Limits};
+
+/// Where a batch arrives. It is emptied for the next.
+const LANDING: i32 = 1;
+/// A stack is merged whole once one in so many of its rows is a deletion.
+const ROWS_PER_DELETION: u64 = 4;
+/// In a hurry, a merge takes no more runs than it must beyond this many times the newest.
+const HURRIED_GROWTH: u64 = 16;
+
+#[derive(Debug)]
+pub struct Job {
+    pub files: Vec<String>,
+    pub bytes: u64,
+    pub level: i32,
+    /// The files only change their level.
+    pub is_move: bool,
+    /// Keys that must not lie within a new file.
+    pub cuts: Vec<Vec<u8>>,
+    pub file_bytes: u64,
+}
+
+pub struct Planner<'a> {
+    pub files: &'a Files,
+    pub limits: Limits,
+}
+
+impl Planner<'_> {
+    /// How many batches wait in the first level.
+    pub fn fill(&self) -> f64 {
+        let by_bytes = bytes_of(&self.files.new) as f64 / self.batch_bytes() as f64;
+        by_bytes.max(self.files.new.len() as f64 / BATCH_FILES as f64)
+    }
+
+    /// A batch has at least one file.
+    fn batch_bytes(&self) -> u64 {
+        self.files.new.iter().map(|file| file.bytes).fold(self.limits.batch_bytes.max(1), u64::max)
+    }
+
+    /// The oldest new files.
+    pub fn batch(&self) -> Option<Job> {
+        let sums =
+            self.files.new.iter().scan(0, |sum, file| Some(*sum + file.bytes).inspect(|it| *sum = *it));
+        let count = sums.take_while(|&sum| sum <= self.batch_bytes()).count().min(2 * BATCH_FILES);
+        // Small neighbours get one file, and so become one stack.
+        let are_apart = |(one, next): &(&Stack, &Stack)| one.bytes + next.bytes > self.limits.file_bytes / 2;
+        let cuts = self.files.stacks.iter().tuple_windows().filter(are_apart).map(|(_, it)| it.first.clone());
+        (count > 0).then(|| Job { cuts: cuts.collect(), ..self.job(&self.files.new[..count], LANDING) })
+    }
+
+    /// A step toward an empty landing level.
+    pub fn settling(&self, is_hurried: bool) -> Vec<Job> {
+        let unsettled = self.files.stacks.iter().filter(|stack| stack.files[0].level == LANDING);
+        unsettled.flat_map(|stack| self.settle(stack, is_hurried)).collect()
+    }
+
+    fn settle(&self, stack: &Stack, is_hurried: bool) -> Vec<Job> {
+        let runs = stack.runs().collect_vec();
+        let sum = |count: fn(&File) -> u64| stack.files.iter().map(count).sum::<u64>();
+        let is_thinned = ROWS_PER_DELETION * sum(|file| file.deletions) > sum(|file| file.rows);
+        let has_room = runs.get(1).is_none_or(|next| next[0].level > LANDING + 1);
+        if stack.spans_sections() || is_thinned {
+            return self.whole(stack);
+        }
+        let count = if has_room { 1 } else { runs_to_merge(&runs, is_hurried) };
+        let level = runs.get(count).map_or(LAST_LEVEL, |next| next[0].level - 1);
+        let job = Job { is_move: has_room, ..self.job(&runs[..count].concat(), level) };
+        self.splitting(stack).filter(|_| !has_room).unwrap_or_else(|| vec![job])
+    }
+
+    /// The merges that drop deleted ranges, once no snapshot from before `oldest_read` needs their rows.
+    pub fn dropping(&self, oldest_read: u64) -> Vec<Job> {
+        let is_due = |stack: &&Stack| {
+            let tombstones = stack.files.iter().filter(|file| file.deletes_a_range);
+            tombstones.map(|file| file.sequence).max().is_some_and(|sequence| sequence <= oldest_read)
+        };
+        self.files.stacks.iter().filter(is_due).flat_map(|stack| self.whole(stack)).collect()
+    }
+
+    /// The merge that may free most for its size, if outdated rows may take more of the disk than it can spare.
+    pub fn shrinking(&self) -> Vec<Job> {
+        // A period's rows are not written over.
+        let stacks = || self.files.stacks.iter().filter(|stack| !is_of_a_period(&stack.first));
+        let (bytes, newer) = stacks().fold((0, 0), |sums, it| (sums.0 + it.bytes, sums.1 + it.newer_bytes()));
+        let best = stacks().max_by_key(|stack| (stack.newer_bytes() << 16) / stack.bytes.max(1));
+        best.filter(|_| newer > self.limits.outdated_bytes(bytes)).map_or(Vec::new(), |it| self.whole(it))
+    }
+
+    /// Merges a stack into the last level. One that is too large is only split.
+    pub fn whole(&self, stack: &Stack) -> Vec<Job> {
+        self.splitting(stack).unwrap_or_else(|| vec![self.job(&stack.files, LAST_LEVEL)])
+    }
+
+    /// Cuts the files of a large stack where those of its largest run begin. A deleted range cannot be cut.
+    pub fn splitting(&self, stack: &Stack) -> Option<Vec<Job>> {
+        if stack.bytes <= self.limits.stack_bytes() {
+            return None;
+        }
+        let starts = stack.runs().max_by_key(|run| bytes_of(*run))?.iter().skip(1).map(|file| &file.first);
+        let jobs = stack.files.iter().filter(|file| !file.deletes_a_range).filter_map(|file| {
+            let cuts =
+                starts.clone().filter(|&it| file.first < *it && *it <= file.last).cloned().collect_vec();
+            let must_be_cut = !cuts.is_empty() || section_of(&file.first) != section_of(&file.last);
+            must_be_cut.then(|| Job { cuts, ..self.in_place(file) })
+        });
+        Some(jobs.collect_vec()).filter(|jobs| !jobs.is_empty())
+    }
+
+    pub fn in_place(&self, file: &File) -> Job {
+        self.job(std::slice::from_ref(file), file.level)
+    }
+
+    fn job(&self, files: &[File], level: i32) -> Job {
+        // Equal parts, so that no sliver begins a stack of its own.
+        let bytes = bytes_of(files);
+        let parts = (bytes / self.limits.file_bytes).max(1);
+        let (files, file_bytes) = (files.iter().map(|it| it.name.clone()).collect(), bytes / parts * 9 / 8);
+        Job {
+            files,
+            bytes,
+            level,
+            is_move: false,
+            cuts: Vec::new(),
+            file_bytes: file_bytes.max(self.limits.file_bytes),
+        }
+    }
+
+    /// The most that jobs add to the disk. One's old files may still be being given back while the next writes.
+    pub fn claim(&self) -> u64 {
+        let stacks = self.files.stacks.iter().map(|stack| {
+            let after_a_split = stack.runs().flat_map(|run| run.iter().map(|file| file.bytes).max()).sum();
+            stack.bytes.min(self.limits.stack_bytes().max(after_a_split))
+        });
+        bytes_of(&self.files.new).min(self.batch_bytes()) + stacks.max().unwrap_or(0)
+    }
+}
+
+/// At least two. It goes on while the next is not much larger than those so far, where "much" grows with the stack.
+/// Stacks get their rows at the same moments, so without chance they would all make their large merges together.
+fn runs_to_merge(runs: &[&[File]], is_hurried: bool) -> usize {
+    let sizes = runs.iter().map(|run| bytes_of(*run).max(1)).collect_vec();
+    let batches = sizes.iter().sum::<u64>() as f64 / sizes[0] as f64;
+    let chance = xxh3_64(runs[0][0].name.as_bytes()) as i64 as f64 / i64::MAX as f64;
+    let ratio = (batches.powf(1.0 / f64::from(LAST_LEVEL - LANDING)) / 2.0).max(1.0) * 1.5f64.powf(chance);
+    let goes_on = |&count: &usize| {
+        let (merged, next) = (sizes[..count].iter().sum::<u64>(), sizes[count]);
+        next as f64 <= ratio * merged as f64 && !(is_hurried && merged + next > HURRIED_GROWTH * sizes[0])
+    };
+    2 + (2..sizes.len()).take_while(goes_on).count()
+}
