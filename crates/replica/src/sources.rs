@@ -7,13 +7,16 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use tidewell_model::storage::{Period, ReadError, Scan, View};
+use tidewell_model::version::SIXTH;
 use tidewell_model::{Millis, NodeId, ShardId};
 
 use crate::command::{Row, RowWriter, Territory};
 use crate::context::Context;
 use crate::layout::Record;
 use crate::pace::Pace;
+use crate::packed::{Packer, Parts, unpack};
 use crate::wire::{Chunk, Cursor, Message, Pull};
 
 /// Each holds a view open, which keeps the engine from dropping overwritten rows.
@@ -26,6 +29,16 @@ pub(crate) struct State {
     pub view: Box<dyn View + Send + Sync>,
 }
 
+/// What one chunk is to hold.
+#[derive(Debug)]
+struct Order {
+    to: Recipient,
+    pull: Pull,
+    max_bytes: usize,
+    /// Like an entry's rows. From version 6.
+    is_packed: bool,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Recipient {
     node: NodeId,
@@ -36,13 +49,13 @@ struct Recipient {
 pub(crate) struct RowsJob {
     state: Arc<State>,
     /// Without it, the job only lets go of the state, which may be the last to hold the engine's old buffers.
-    read: Option<(Recipient, Pull, usize)>,
+    read: Option<Order>,
 }
 
 impl RowsJob {
     pub fn run(self) -> Option<RowsRead> {
-        let (to, pull, max_bytes) = self.read?;
-        let chunk = read_chunk(&self.state, to.group, pull, max_bytes);
+        let order @ Order { to, .. } = self.read?;
+        let chunk = read_chunk(&self.state, order);
         Some(RowsRead { to, chunk: chunk.map(|(chunk, bytes)| (Box::new(chunk), bytes)) })
     }
 }
@@ -143,8 +156,8 @@ impl Sources {
         let Some(state) = state.clone() else { return self.give_up(context, to) };
         self.chunks_sent += 1;
         (*turn, self.is_reading) = (self.chunks_sent, true);
-        let max_bytes = pull.window.bytes(&context.config);
-        self.jobs.push(RowsJob { state, read: Some((to, pull, max_bytes)) });
+        let (max_bytes, is_packed) = (pull.window.bytes(&context.config), context.version >= SIXTH);
+        self.jobs.push(RowsJob { state, read: Some(Order { to, pull, max_bytes, is_packed }) });
     }
 
     /// The error names a group whose rows cannot be read.
@@ -173,11 +186,9 @@ impl Sources {
 
 fn read_chunk(
     State { record, periods, view }: &State,
-    group: ShardId,
-    pull: Pull,
-    max_bytes: usize,
+    Order { to, pull, max_bytes, is_packed }: Order,
 ) -> Result<(Chunk, usize), ReadError> {
-    let territory = Territory::of(group, record.layout.range);
+    let territory = Territory::of(to.group, record.layout.range);
     let mut writer = RowWriter::with_capacity(if pull.rehearsal { 0 } else { max_bytes + max_bytes / 8 });
     let (mut bytes, mut next) = (0, None);
     for (number, table) in (0..).zip(territory.tables(periods.iter().copied())).skip(pull.from.table as usize)
@@ -200,9 +211,18 @@ fn read_chunk(
             break;
         }
     }
-    let mut chunk = Chunk { pull, next, record: record.clone(), rows: writer.finish(), checksum: 0 };
-    chunk.checksum = chunk.right_checksum(group);
+    let rows = if is_packed { Packer::default().pack(writer.written()) } else { writer.finish() };
+    let mut chunk = Chunk { pull, next, record: record.clone(), rows, checksum: 0 };
+    chunk.checksum = chunk.right_checksum(to.group);
     Ok((chunk, bytes))
+}
+
+/// A chunk's rows as they were read. `None` if they are malformed.
+pub(crate) fn unpacked(rows: Bytes) -> Option<Bytes> {
+    let Some(parts) = Parts::of(&rows) else { return Some(rows) };
+    let (part, mut damaged) = (parts.is_valid().then_some(parts)?.exactly_one().ok()?, Vec::new());
+    let rows = unpack(part, |_, _, _| Ok(None), &mut Default::default(), &mut damaged);
+    damaged.is_empty().then_some(rows)
 }
 
 #[cfg(test)]

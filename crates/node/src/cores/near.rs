@@ -16,7 +16,7 @@ use tidewell_store::Action;
 
 use super::leaders::Leaders;
 
-/// The driver's: it makes a small read and times it, unless too many have lately been slow.
+/// The driver's: it makes a small read and times it. That fails if it would have to wait for the disk.
 pub type IfQuick = Box<dyn Fn(&mut dyn FnMut()) -> Duration>;
 
 pub type Tap = Box<dyn Fn(&Message)>;

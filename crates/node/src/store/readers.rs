@@ -2,10 +2,8 @@
 //!
 //! Most reads take microseconds, which is less than waking a thread. So threads are woken one after another,
 //! each by the one before and only if reads still wait by then. For the same reason a lane answers its own small
-//! loads, for as long as nearly all of those are quick.
+//! loads, if their rows are in memory.
 
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -15,8 +13,8 @@ use tidewell_model::load::{self, Load::Doc};
 use tidewell_model::message::ReadJob;
 use tidewell_model::request::Request;
 use tidewell_model::storage::{SharedView as Snapshot, View};
-use tidewell_model::{Message, Millis, NodeId, wire};
-use tidewell_replica::disk::DiskSnapshot;
+use tidewell_model::{Message, Millis, NodeId, SpaceHash, wire};
+use tidewell_replica::disk::{DiskSnapshot, from_memory};
 use tidewell_store::{Pins, Served, serve};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -27,17 +25,11 @@ use crate::clock::Clock;
 use crate::cores::delegation::Report;
 use crate::cores::leaders::Load;
 use crate::switchboard::Switchboard;
-use crate::usage::thread_sleeps;
 
 /// Replies beyond these that an injected fault holds back are dropped, and their callers ask again.
 const DELAYED_REPLIES: usize = 4_096;
 
 const SMALL_LOAD: usize = 8;
-/// A load that sleeps and takes this long has most likely waited for the disk. One that only lost its core does not
-/// count: loads on other threads cost more CPU time, just when that is short.
-const SLOW_LOAD: Duration = Duration::from_micros(300);
-/// The most of the last 64 small loads that may have been slow.
-const SLOW_LOADS_BORNE: u32 = 6;
 /// Within the time that a snapshot may lie unread.
 const PIN_CHECKS: u32 = 12;
 
@@ -54,8 +46,6 @@ struct Queue {
 pub(crate) struct Readers {
     queue: Mutex<Queue>,
     wanted: Condvar,
-    /// A bit for each of the last small loads.
-    slow_loads: AtomicU64,
     delays: OnceLock<(Handle, Arc<Semaphore>)>,
 }
 
@@ -118,7 +108,7 @@ pub(super) fn start(
                     ));
                     Some((served.to, served.message))
                 } else {
-                    inbox.answer(&switchboard, job, &*snapshot, clock)
+                    inbox.answer(&switchboard, job.space.space_hash(), serve(job, &*snapshot, clock.now()))
                 };
                 match (answer, unsent) {
                     (Some((to, reply)), Some(mut unsent)) => {
@@ -142,10 +132,9 @@ fn is_small_load(job: &ReadJob) -> bool {
 impl StoreInbox {
     /// See [`crate::cores::near::IfQuick`].
     pub fn if_quick(&self, read: &mut dyn FnMut()) -> Duration {
-        if !self.readers.are_loads_quick() {
-            return Duration::ZERO;
-        }
-        self.readers.time_small_load(read).1
+        let began = Instant::now();
+        from_memory(read);
+        began.elapsed()
     }
 
     /// Adds the answers to those loads that need no other thread to `replies`.
@@ -158,10 +147,10 @@ impl StoreInbox {
     ) {
         let mut others = Vec::new();
         for (space, job) in loads {
-            if is_small_load(&job) && self.readers.are_loads_quick() {
-                replies.extend(self.answer(switchboard, job, &space, clock));
-            } else {
-                others.push((Arc::new(space) as Snapshot, job));
+            let serve_here = || from_memory(|| serve(job.clone(), &space, clock.now()));
+            match is_small_load(&job).then(serve_here).flatten() {
+                Some(served) => replies.extend(self.answer(switchboard, job.space.space_hash(), served)),
+                None => others.push((Arc::new(space) as Snapshot, job)),
             }
         }
         if !others.is_empty() {
@@ -173,14 +162,9 @@ impl StoreInbox {
     fn answer(
         &self,
         switchboard: &Arc<Switchboard>,
-        job: ReadJob,
-        snapshot: &dyn View,
-        clock: Clock,
+        hash: SpaceHash,
+        Served { to, message, delay, read_error }: Served,
     ) -> Option<(NodeId, Message)> {
-        let (hash, is_small) = (job.space.space_hash(), is_small_load(&job));
-        let read = || serve(job, snapshot, clock.now());
-        let Served { to, message, delay, read_error } =
-            if is_small { self.readers.time_small_load(read).0 } else { read() };
         self.report(Vec::from_iter(read_error.map(|error| Report::ReadError(hash, error))));
         if delay == 0 {
             return Some((to, message));
@@ -197,18 +181,6 @@ impl StoreInbox {
 }
 
 impl Readers {
-    fn are_loads_quick(&self) -> bool {
-        self.slow_loads.load(Relaxed).count_ones() <= SLOW_LOADS_BORNE
-    }
-
-    fn time_small_load<T>(&self, load: impl FnOnce() -> T) -> (T, Duration) {
-        let (sleeps, began) = (thread_sleeps(), Instant::now());
-        let (loaded, took) = (load(), began.elapsed());
-        let is_slow = took >= SLOW_LOAD && thread_sleeps() != sleeps;
-        self.slow_loads.store(self.slow_loads.load(Relaxed) << 1 | u64::from(is_slow), Relaxed);
-        (loaded, took)
-    }
-
     pub fn read(&self, snapshot: impl View + Send + Sync + 'static, jobs: Vec<ReadJob>) {
         let snapshot: Snapshot = Arc::new(snapshot);
         self.add(jobs.into_iter().map(|job| (snapshot.clone(), job)));
@@ -250,24 +222,5 @@ impl Readers {
             drop(queue);
             self.wanted.notify_one();
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn loads_leave_the_lanes_if_they_sleep_and_not_if_they_only_take_long() {
-        let are_quick_after = |load: fn()| {
-            let readers = Readers::default();
-            (0..2 * SLOW_LOADS_BORNE).for_each(|_| _ = readers.time_small_load(load));
-            readers.are_loads_quick()
-        };
-        assert!(!are_quick_after(|| std::thread::sleep(10 * SLOW_LOAD)));
-        assert!(are_quick_after(|| {
-            let began = Instant::now();
-            while began.elapsed() < SLOW_LOAD {}
-        }));
     }
 }

@@ -48,7 +48,7 @@ pub use layers::DiskSnapshot;
 pub use log::DiskLog;
 pub use panics::is_panic_caught;
 pub use recheck::Rechecker;
-pub use rocks::CompactionGauge;
+pub use rocks::{CompactionGauge, from_memory};
 pub use salvage::SalvageError;
 pub use scrub::{Copies, ScrubCounts, Scrubber};
 pub use vouch::Voucher;

@@ -17,6 +17,7 @@ use super::{Group, Phase};
 use crate::command::{Rows, Territory};
 use crate::context::{Context, Offspring};
 use crate::layout::{Contents, Layout, Position, Record, Standing};
+use crate::sources::unpacked;
 use crate::window::Window;
 use crate::wire::{Chunk, Cursor, Message, Pull};
 use crate::{Import, ImportState};
@@ -137,7 +138,7 @@ impl<T> Group<T> {
 
     /// `is_taken` says that another group on this node claims part of the snapshot's range: one that has
     /// yet to hear of a split. It will, and then gives the range up.
-    pub fn on_chunk(&mut self, context: &mut Context<T>, chunk: Chunk, is_taken: bool) {
+    pub fn on_chunk(&mut self, context: &mut Context<T>, mut chunk: Chunk, is_taken: bool) {
         self.mark_dirty(context);
         let Some(Recovery { step: Step::Installing(goal, install), .. }) = self.recovery() else { return };
         let (goal, &mut Install { source, mut is_imported, mut table_bytes, .. }) = (*goal, &mut *install);
@@ -146,6 +147,7 @@ impl<T> Group<T> {
         }
         let is_same_state = *install.applied.get_or_insert(chunk.record.applied) == chunk.record.applied;
         let territory = Territory::of(self.id, chunk.record.layout.range);
+        chunk.rows = unpacked(chunk.rows).unwrap_or_default();
         let is_inside = Rows::of(&chunk.rows).is_some_and(|mut rows| {
             rows.is_valid() && rows.all(|row| territory.contains(row.table, row.key))
         });

@@ -1,10 +1,18 @@
 // What RocksDB offers only in C++.
 
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/uio.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
 #include <memory>
+#include <mutex>
 #include <string>
 #include <vector>
 
 #include "rocksdb/db.h"
+#include "rocksdb/file_system.h"
 #include "rocksdb/sst_file_writer.h"
 #include "rocksdb/sst_partitioner.h"
 
@@ -105,4 +113,76 @@ extern "C" rocksdb_sstfilewriter_t* tidewell_create_writer(const rocksdb_options
   const bool invalidate_page_cache = false;
   return new rocksdb_sstfilewriter_t{
       new SstFileWriter(EnvOptions(options->rep), options->rep, nullptr, invalidate_page_cache)};
+}
+
+// See hurry.rs.
+
+namespace {
+
+thread_local bool is_hurried = false, has_missed = false;
+
+class HurriedFile : public FSRandomAccessFileOwnerWrapper {
+ public:
+  HurriedFile(std::unique_ptr<FSRandomAccessFile> file, std::string path)
+      : FSRandomAccessFileOwnerWrapper(std::move(file)), path_(std::move(path)) {}
+
+  ~HurriedFile() override {
+    if (descriptor_ >= 0) close(descriptor_);
+  }
+
+  IOStatus Read(uint64_t offset, size_t length, const IOOptions& options, Slice* result, char* scratch,
+                IODebugContext* debug) const override {
+    if (!is_hurried) return target()->Read(offset, length, options, result, scratch, debug);
+    // RocksDB does not tell its own descriptor.
+    std::call_once(opened_, [&] {
+      struct statfs volume;
+      descriptor_ = open(path_.c_str(), O_RDONLY | O_CLOEXEC);
+      posix_fadvise(descriptor_, 0, 0, POSIX_FADV_RANDOM);
+      // That one has no disk, and refuses the flag.
+      flags_ = fstatfs(descriptor_, &volume) == 0 && volume.f_type == TMPFS_MAGIC ? 0 : RWF_NOWAIT;
+    });
+    iovec piece{scratch, length};
+    if (preadv2(descriptor_, &piece, 1, offset, flags_) != static_cast<ssize_t>(length)) {
+      has_missed = true;
+      *result = Slice();
+      return IOStatus::Busy("the block is not in memory");
+    }
+    *result = Slice(scratch, length);
+    return IOStatus::OK();
+  }
+
+ private:
+  const std::string path_;
+  mutable std::once_flag opened_;
+  mutable int descriptor_ = -1, flags_ = 0;
+};
+
+struct HurriedFiles : FileSystemWrapper {
+  HurriedFiles() : FileSystemWrapper(FileSystem::Default()) {}
+
+  const char* Name() const override { return "tidewell.hurry"; }
+
+  IOStatus NewRandomAccessFile(const std::string& path, const FileOptions& options,
+                               std::unique_ptr<FSRandomAccessFile>* file, IODebugContext* debug) override {
+    IOStatus status = target()->NewRandomAccessFile(path, options, file, debug);
+    if (status.ok()) *file = std::make_unique<HurriedFile>(std::move(*file), path);
+    return status;
+  }
+};
+
+}  // namespace
+
+extern "C" void tidewell_allow_hurry(rocksdb_options_t* options) {
+  static Env* const env = NewCompositeEnv(std::make_shared<HurriedFiles>()).release();
+  options->rep.env = env;
+}
+
+extern "C" void tidewell_begin_hurry() {
+  is_hurried = true;
+  has_missed = false;
+}
+
+extern "C" bool tidewell_end_hurry() {
+  is_hurried = false;
+  return has_missed;
 }

@@ -12,6 +12,7 @@ mod filter_tests;
 mod frozen;
 mod gauge;
 mod headroom;
+mod hurry;
 mod ingest;
 mod keys;
 mod last_records;
@@ -47,6 +48,7 @@ pub use self::bad_files::is_failed_read;
 pub use self::compaction::Compactor;
 pub use self::emptied::Shrinkage;
 pub use self::gauge::CompactionGauge;
+pub use self::hurry::from_memory;
 pub use self::keys::families;
 use self::keys::{NO_ROW, RECORDS, bounded, end_key, is_within_a_family, row_key};
 use self::new_file::{is_empty_range, write_file};
@@ -102,6 +104,7 @@ impl Rocks {
     fn open_with(folder: &Arc<DataFolder>, mut options: Options) -> Result<Rocks, OpenError> {
         folder.remove_temporaries()?;
         cutter::install(&mut options);
+        hurry::install(&mut options);
         let bad_files = Arc::new(BadFileList::read(folder)?);
         listener::list_what_compactions_cannot_read(&mut options, bad_files.clone());
         let open = || {

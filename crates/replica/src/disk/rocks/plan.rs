@@ -17,6 +17,8 @@ const LANDING: i32 = 1;
 const ROWS_PER_DELETION: u64 = 4;
 /// In a hurry, a merge takes no more runs than it must beyond this many times the newest.
 const HURRIED_GROWTH: u64 = 16;
+/// A stack that has had no row of so many new files has ended.
+const QUIET_FILES: u64 = 3 * BATCH_FILES as u64;
 
 #[derive(Debug)]
 pub struct Job {
@@ -88,12 +90,25 @@ impl Planner<'_> {
     }
 
     /// The merge that may free most for its size, if outdated rows may take more of the disk than it can spare.
+    /// Otherwise one that spares reads.
     pub fn shrinking(&self) -> Vec<Job> {
         // A period's rows are not written over.
         let stacks = || self.files.stacks.iter().filter(|stack| !is_of_a_period(&stack.first));
         let (bytes, newer) = stacks().fold((0, 0), |sums, it| (sums.0 + it.bytes, sums.1 + it.newer_bytes()));
         let best = stacks().max_by_key(|stack| (stack.newer_bytes() << 16) / stack.bytes.max(1));
-        best.filter(|_| newer > self.limits.outdated_bytes(bytes)).map_or(Vec::new(), |it| self.whole(it))
+        let best = best.filter(|_| newer > self.limits.outdated_bytes(bytes));
+        best.or_else(|| self.ended()).map_or(Vec::new(), |it| self.whole(it))
+    }
+
+    /// A stack of a period that gets no more rows. A look for a new key asks each of its runs.
+    fn ended(&self) -> Option<&Stack> {
+        let now = self.files.all().map(|file| file.sequence).max()?;
+        let has_ended = |stack: &&Stack| stack.files.iter().all(|file| file.sequence + QUIET_FILES < now);
+        self.files
+            .stacks
+            .iter()
+            .filter(|it| is_of_a_period(&it.first) && it.newer_bytes() > 0)
+            .find(has_ended)
     }
 
     /// Merges a stack into the last level. One that is too large is only split.

@@ -545,3 +545,21 @@ fn files_that_all_overlap_are_parted_into_small_stacks_and_keep_their_rows() {
         assert_eq!(u64::from(stored[0]), (row / 3).min(5));
     }
 }
+
+#[test]
+fn a_hurried_read_gives_up_on_a_row_that_is_only_on_the_disk_and_blames_no_file() {
+    let dir = tempfile::tempdir().unwrap();
+    let rocks = open(dir.path());
+    write_noise(&rocks, 0..100);
+    let read = |row: u64| rocks.snapshot().get(Table::Data, &[7, row].map(u64::to_be_bytes).concat());
+    assert!(from_memory(|| read(10)).unwrap().unwrap().is_some());
+
+    let file = fs::File::open(rocks.folder.state_path().join(&rocks.files().new.last().unwrap().name[1..]));
+    let file = file.unwrap();
+    crate::disk::page_cache::forget(&file).unwrap();
+    // A file system that is itself in memory forgets nothing.
+    let is_in_memory = rustix::fs::fstatfs(&file).unwrap().f_type == libc::TMPFS_MAGIC;
+    assert_eq!((20..100).step_by(10).all(|row| from_memory(|| read(row)).is_some()), is_in_memory);
+    assert_eq!(rocks.bad_file(), None);
+    assert!((0..100).all(|row| read(row).unwrap().is_some()));
+}
