@@ -38,8 +38,8 @@ pub struct Config {
     pub pending_bytes: usize,
     /// The size that appends to a lagging copy and chunks of snapshots aim for.
     pub chunk_bytes: usize,
-    /// For all the snapshots that this node sends. It sends and takes in new copies at up to twice this in all,
-    /// and at an eighth of it while its events wait.
+    /// The node sends and takes in copies at up to twice this in all, and at an eighth of it while its events wait.
+    /// It always sends this much to those that their groups need.
     pub snapshot_bytes_per_s: usize,
 }
 
@@ -76,9 +76,9 @@ impl Config {
         self.heartbeat_ms / 5
     }
 
-    /// A snapshot's table is written like other rows up to this size. As a file of its own it would bring the next compaction nearer.
+    /// A snapshot's table is written like other rows up to this size. A file of its own would be tiny.
     pub(crate) fn import_after_bytes(&self) -> usize {
-        self.flush_bytes / 8
+        self.flush_bytes / 128
     }
 
     /// A transfer between two copies that makes no progress for this long is given up.

@@ -20,7 +20,7 @@ use crate::packed::{Packer, Parts, unpack};
 use crate::wire::{Chunk, Cursor, Message, Pull};
 
 /// Each holds a view open, which keeps the engine from dropping overwritten rows.
-pub(crate) const MAX_SENDING: usize = 4;
+const MAX_SENDING: usize = 4;
 
 /// A group as the engine held it at one moment.
 pub(crate) struct State {
@@ -88,6 +88,7 @@ struct Transfer {
 pub(crate) struct Sources {
     /// In order of arrival, at most one for each group and node.
     transfers: Vec<Transfer>,
+    /// For those that are needed, while the [`Pace`] has no room.
     budget_bytes: i64,
     chunks_sent: u64,
     /// One chunk is read at a time.
@@ -135,10 +136,11 @@ impl Sources {
 
     fn next_to_serve(&self, pace: &Pace) -> Option<usize> {
         let needed = self.transfers.iter().enumerate().filter(|(_, it)| it.is_needed).take(MAX_SENDING);
+        let needed = needed.filter(|_| self.budget_bytes > 0 || pace.has_room());
         let others = self.transfers.iter().enumerate().take(MAX_SENDING).filter(|_| pace.has_room());
         let waiting = needed.chain(others).filter(|(_, it)| it.wanted.is_some());
         let next = waiting.min_by_key(|(_, transfer)| transfer.turn).map(|(at, _)| at);
-        next.filter(|_| self.budget_bytes > 0 && !self.is_reading)
+        next.filter(|_| !self.is_reading)
     }
 
     pub fn has_work(&self, pace: &Pace) -> bool {
@@ -172,7 +174,7 @@ impl Sources {
         };
         // A slow read is asked for again meanwhile.
         transfer.wanted.take_if(|wanted| *wanted == chunk.pull);
-        self.budget_bytes -= bytes_read as i64;
+        self.budget_bytes = (self.budget_bytes - bytes_read as i64).max(-(bytes_read as i64));
         context.pace.spend(bytes_read);
         context.peers.send(read.to.node, read.to.group, &Message::Chunk(chunk));
         Ok(())

@@ -5,7 +5,6 @@ use serde::{Deserialize, Serialize};
 use tidewell_model::Millis;
 
 use crate::Config;
-use crate::sources::MAX_SENDING;
 
 /// Other groups' messages wait behind a reply of up to two to this power of chunks.
 const MAX_DOUBLINGS: u8 = 3;
@@ -20,9 +19,9 @@ impl Window {
         config.chunk_bytes << self.doublings.min(MAX_DOUBLINGS)
     }
 
-    /// It grows only by a wait that the source's budget cannot explain, even when that is shared.
+    /// It grows until one copy by itself gets at least half of the source's budget.
     pub fn adapt(&mut self, config: &Config, round_trip: Millis) {
-        let affordable = (config.snapshot_bytes_per_s / MAX_SENDING) as u64 * round_trip / 1000;
+        let affordable = config.snapshot_bytes_per_s as u64 * round_trip / 1000;
         let bytes = self.bytes(config) as u64;
         if affordable >= 2 * bytes {
             self.doublings = (self.doublings + 1).min(MAX_DOUBLINGS);

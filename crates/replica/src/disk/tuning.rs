@@ -36,7 +36,7 @@ impl Budget {
 /// New files are merged in batches of this many, or fewer on a tight disk. The first level's fill is counted in batches.
 pub const BATCH_FILES: usize = 16;
 /// At an even pace, the level nearly fills again meanwhile. Between these fills, compaction's rests shrink to nothing.
-const HURRIED_FILLS: Range<f64> = 1.5..BACKLOG_FILL;
+const HURRIED_FILLS: Range<f64> = 1.75..2.25;
 /// From here on, writes are slowed.
 pub const BACKLOG_FILL: f64 = 2.0;
 /// A read may search every file of the first level, so here leaders take no new work.

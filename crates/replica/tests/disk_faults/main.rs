@@ -24,6 +24,13 @@ fn file_in(folder: PathBuf, part: &str) -> PathBuf {
     files.filter(|it| it.file_name().to_str().unwrap().contains(part)).map(|it| it.path()).min().unwrap()
 }
 
+/// The largest.
+fn file_of_rows(folder: PathBuf) -> PathBuf {
+    let files = fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
+    let files = files.filter(|it| it.extension().is_some_and(|it| it == "sst"));
+    files.max_by_key(|it| it.metadata().unwrap().len()).unwrap()
+}
+
 fn write_rows(disk: &mut Disk, count: u64, bytes: usize) -> Result<(), WriteError> {
     for row in 0..count {
         let (key, value) = (&[7, row].map(u64::to_be_bytes).concat(), &vec![7; bytes]);

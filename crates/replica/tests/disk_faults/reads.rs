@@ -11,7 +11,7 @@ use tidewell_model::storage::{HashRange, Scan, Table, View};
 use tidewell_replica::disk::{Copies, DataFolder, Disk, OpenError, Rechecker, ScrubCounts, Scrubber};
 use tidewell_replica::{Engine, Entry, GroupStatus, Log, LogBatch, LogWrite, Others, Role};
 
-use crate::{file_in, kernel, open, write_rows};
+use crate::{file_in, file_of_rows, kernel, open, write_rows};
 
 /// What Linux's block layer and file systems make of a bad medium, a failed checksum and a device's refusal.
 const OF_THE_DISK: [i32; 6] =
@@ -50,7 +50,7 @@ fn filled(errno: Option<i32>) -> (TempDir, Disk, PathBuf) {
     let folder = tempfile::tempdir().unwrap();
     let mut disk = open(folder.path());
     write_rows(&mut disk, 100, 30_000).unwrap();
-    let file = file_in(folder.path().join("state"), ".sst");
+    let file = file_of_rows(folder.path().join("state"));
     kernel::set_bad_sector(&file, errno);
     (folder, disk, file)
 }
@@ -245,7 +245,7 @@ fn a_copy_and_its_file_are_acquitted_once_the_disk_reads_them_again_and_no_soone
 #[test]
 fn a_state_that_a_start_cannot_read_is_set_aside_and_comes_back_if_nobody_else_has_its_rows() {
     let (folder, disk, _) = logged();
-    let (locked, file) = (disk.log.folder(), file_in(folder.path().join("state"), ".sst"));
+    let (locked, file) = (disk.log.folder(), file_of_rows(folder.path().join("state")));
     drop(disk);
     kernel::set_unreadable(&file, true);
     let disk = Disk::open_or_reset(&locked, 64 << 20).unwrap();
@@ -258,7 +258,7 @@ fn a_state_that_a_start_cannot_read_is_set_aside_and_comes_back_if_nobody_else_h
         (0..10).any(|_| rechecker.look(&copies).is_err())
     };
     assert!(!stops(0));
-    kernel::set_unreadable(&file_in(folder.path().join("corrupt-1/state"), ".sst"), false);
+    kernel::set_unreadable(&file_of_rows(folder.path().join("corrupt-1/state")), false);
     assert!(!stops(1) && stops(0) && DataFolder::is_noted_as_damaged(folder.path()));
     drop(disk);
     for _ in 0..2 {
@@ -269,7 +269,7 @@ fn a_state_that_a_start_cannot_read_is_set_aside_and_comes_back_if_nobody_else_h
 #[test]
 fn only_the_oldest_of_several_states_is_moved_back() {
     let (folder, disk, _) = logged();
-    let (locked, file) = (disk.log.folder(), file_in(folder.path().join("state"), ".sst"));
+    let (locked, file) = (disk.log.folder(), file_of_rows(folder.path().join("state")));
     drop(disk);
     kernel::set_unreadable(&file, true);
     drop(Disk::open_or_reset(&locked, 64 << 20).unwrap());
@@ -282,7 +282,7 @@ fn only_the_oldest_of_several_states_is_moved_back() {
         (0..10).any(|_| rechecker.look(&copies).is_err())
     };
     assert!(!stops());
-    kernel::set_unreadable(&file_in(folder.path().join("corrupt-1/state"), ".sst"), false);
+    kernel::set_unreadable(&file_of_rows(folder.path().join("corrupt-1/state")), false);
     assert!(stops());
     drop(disk);
     let disk = Disk::open_or_reset(&locked, 64 << 20).unwrap();

@@ -11,7 +11,7 @@ use tidewell_replica::disk::{DataFolder, Disk, OpenError};
 use tidewell_replica::{Config, Engine, Entry, Log, LogBatch, LogWrite, Marker, Replicas};
 
 use crate::reads::scrub_of;
-use crate::{file_in, kernel, open, write_rows};
+use crate::{file_in, file_of_rows, kernel, open, write_rows};
 
 const OLDEST: &str = "log/0000000000000001.raftlog";
 
@@ -133,7 +133,7 @@ fn no_lost_file_passes_for_an_unfinished_change() {
     drop(filled(folder));
     let files = fs::read_dir(folder.join("state")).unwrap().map(|it| it.unwrap().path());
     let files = Vec::from_iter(files.filter(|it| it.extension().is_some_and(|it| it == "sst")));
-    assert_eq!(files.len(), 3);
+    assert_eq!(files.len(), 4);
     for file in files {
         fs::rename(&file, &away).unwrap();
         let error = Disk::open(&lock(folder), 0).err();
@@ -148,7 +148,7 @@ fn a_file_that_the_disk_cannot_read_is_corrupt() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();
     drop(filled(folder));
-    for file in [folder.join("LABEL"), file_in(folder.join("state"), ".sst")] {
+    for file in [folder.join("LABEL"), file_of_rows(folder.join("state"))] {
         kernel::set_unreadable(&file, true);
         let error = Disk::open(&lock(folder), 0).err();
         assert!(matches!(error, Some(OpenError::Corrupt(_))), "{file:?}: {error:?}");

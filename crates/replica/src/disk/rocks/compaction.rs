@@ -205,7 +205,8 @@ impl Rocks {
 
     pub(super) fn run_in_turn(&self, job: &Job, _turn: &MutexGuard<'_, ()>) -> Result<(), String> {
         self.check_for_fatal_error()?;
-        let cuts = [&job.cuts[..], &self.expected.cuts()].concat();
+        let borders = if job.is_move { Vec::new() } else { self.borders() };
+        let cuts = [&job.cuts[..], &borders, &self.expected.cuts()].concat();
         let result = cutting(&cuts, self.leisure.start_job(), || compact_files(&self.db, job));
         match result {
             // Its files have been merged or dropped since it was planned.

@@ -146,7 +146,7 @@ impl Rocks {
         spaces.into_keys().map(|(first, last)| span(HashRange { first, last })).collect()
     }
 
-    fn bytes_between(&self, start: &[u8], end: &[u8]) -> u64 {
+    pub(super) fn bytes_between(&self, start: &[u8], end: &[u8]) -> u64 {
         self.db.get_approximate_sizes(&[rocksdb::Range::new(start, end)])[0]
     }
 

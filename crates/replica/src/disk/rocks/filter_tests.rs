@@ -108,6 +108,6 @@ fn a_scan_leaves_out_the_files_that_lack_its_family() {
             rows(&rocks.snapshot(), Scan { table, start: &start, end: Some(&end), reverse: false }).len(),
             1
         );
-        assert_eq!(counts.metric(PerfMetric::BloomSstMissCount), 9);
+        assert_eq!(counts.metric(PerfMetric::BloomSstMissCount), rocks.files().all().count() as u64 - 1);
     }
 }

@@ -11,9 +11,9 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, MutexGuard};
 use tidewell_model::storage::{HashRange, Period, Table};
 
+use super::borders::borders_of;
 use super::file_calls::{Terms, add_files};
 use super::files::File;
-use super::keys::{StoredKey, end_key, row_key};
 use super::{COMPACTION_POLL, Rocks};
 use crate::command::Territory;
 
@@ -47,15 +47,10 @@ impl Expected {
         let imports = self.imports.lock();
         let spans = imports.values().flat_map(|(range, periods)| {
             let tables = Territory::of_shard(*range).tables(periods.iter().copied());
-            tables.into_iter().flat_map(|table| span(table, *range))
+            tables.into_iter().flat_map(|table| borders_of(table, *range))
         });
         spans.map(|key| key.to_vec()).collect()
     }
-}
-
-fn span(table: Table, range: HashRange) -> [StoredKey; 2] {
-    let territory = Territory::of_shard(range);
-    [row_key(table, territory.start()), end_key(table, territory.end())]
 }
 
 impl Rocks {
@@ -110,7 +105,7 @@ impl Ingestion<'_> {
 
     /// Says whether it did. If a remedy fails, so does the next attempt.
     fn put_at_the_bottom(&self, run: &Run) -> Result<bool, String> {
-        let (rocks, [start, end]) = (self.rocks, span(run.table, self.range));
+        let (rocks, [start, end]) = (self.rocks, borders_of(run.table, self.range));
         let is_worth_a_remedy = run.files.iter().map(|it| it.1).sum::<u64>() >= rocks.limits().file_bytes / 2;
         let attempt = || {
             let turn = rocks.compaction.take_turn();

@@ -1,6 +1,7 @@
 //! RocksDB, as a keeper of sorted files. No row goes through its write-ahead log or its memtables.
 
 mod bad_files;
+mod borders;
 mod compaction;
 mod cutter;
 mod emptied;

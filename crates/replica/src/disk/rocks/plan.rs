@@ -55,7 +55,7 @@ impl Planner<'_> {
             self.files.new.iter().scan(0, |sum, file| Some(*sum + file.bytes).inspect(|it| *sum = *it));
         let count = sums.take_while(|&sum| sum <= self.batch_bytes()).count().min(2 * BATCH_FILES);
         // Small neighbours get one file, and so become one stack.
-        let are_apart = |(one, next): &(&Stack, &Stack)| one.bytes + next.bytes > self.limits.file_bytes / 2;
+        let are_apart = |(one, next): &(&Stack, &Stack)| one.bytes + next.bytes > self.limits.file_bytes / 8;
         let cuts = self.files.stacks.iter().tuple_windows().filter(are_apart).map(|(_, it)| it.first.clone());
         (count > 0).then(|| Job { cuts: cuts.collect(), ..self.job(&self.files.new[..count], LANDING) })
     }
