@@ -160,7 +160,7 @@ fn disk(out: &mut DescriptorEncoder, inbox: &StoreInbox) -> fmt::Result {
     let counters =
         [("stall_milliseconds", "Time for which new work waited for the disk to catch up", stalled)];
     let gauges = [
-        ("debt_bytes", "Estimate of what compactions have yet to rewrite", compaction.debt_bytes()),
+        ("debt_bytes", "New files that have yet to be compacted, in bytes", compaction.debt_bytes()),
         ("claimed_bytes", "Free disk that compactions may yet need", compaction.claimed_bytes()),
         ("waiting_files", "New files that have yet to be compacted", compaction.waiting_files()),
     ];

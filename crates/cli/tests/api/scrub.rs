@@ -76,7 +76,9 @@ fn the_same_cold_document_goes_bad_on_every_disk_in_turn_and_is_not_lost() {
     // The rows of a small space bring on no compaction, which would meet the damage by itself.
     let small = |space: &Space| Space::on(space.cluster.clone(), "small");
     // The bad one is in the middle, since a compaction may take a file's first block from the cache.
-    let set = BTreeMap::from_iter((995..1004).map(|id| (id % 995, format!("<{id}>").repeat(20_000))));
+    // A new copy compresses its rows if it can.
+    let noise = || String::from_iter((0..100_000).map(|_| rand::random_range('0'..='Z')));
+    let set = BTreeMap::from_iter((995..1004).map(|id| (id % 995, format!("<{id}><{id}>{}", noise()))));
     small(&space).send("POST commit", json!({ "set": set })).is(200);
     (0..DOCS).for_each(|number| _ = space.put(&format!("more/{number:03}"), value(500 + number)));
     for (node, text) in [(0, "<007><007>"), (1, "<007><007>"), (2, "<007><007>"), (0, "<999><999>")] {
@@ -92,7 +94,7 @@ fn the_same_cold_document_goes_bad_on_every_disk_in_turn_and_is_not_lost() {
         assert_eq!(metric(&space, node, FOLDERS), folders + 1);
     }
     assert!((0..DOCS).all(|number| space.get(&format!("docs/docs/{number:03}")).text == value(number)));
-    assert!(small(&space).get("docs/4").text == value(999));
+    assert!(small(&space).get("docs/4").text == json!(set[&4]).to_string());
     space.cluster.check_health().unwrap();
 }
 

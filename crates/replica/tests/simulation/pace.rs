@@ -46,9 +46,9 @@ fn a_new_copy_gives_way_to_events_at_either_end_and_a_voter_does_not() {
     let calm = time_a_copy(true, &[]);
     for waiting in [&[3][..], &[0, 1, 2]] {
         let took = time_a_copy(true, waiting);
-        assert!((3 * calm..9 * calm).contains(&took), "{calm} and {took} ms");
+        assert!((11 * calm / 2..16 * calm).contains(&took), "{calm} and {took} ms");
     }
-    assert!(time_a_copy(false, &[0, 1, 2]) < 3 * calm / 2);
+    assert!(time_a_copy(false, &[0, 1, 2]) < 3 * calm);
 }
 
 /// The leader's appends would bring all that was written during the snapshot in one burst.

@@ -381,7 +381,7 @@ fn snapshots_are_throttled_and_finish_under_load() {
         cluster.offer_write(0);
         cluster.role(2, 1).is_some_and(|role| role != Role::Recovering)
     });
-    assert!((size / 10..size / 4).contains(&took_ms), "{size} bytes in {took_ms} ms");
+    assert!((size / 20..size / 8).contains(&took_ms), "{size} bytes in {took_ms} ms");
     cluster.check();
 }
 

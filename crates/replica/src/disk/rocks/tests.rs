@@ -85,7 +85,7 @@ fn writes_go_on_while_it_is_crowded_and_compaction_alone_ends_that() {
     assert!(rocks.is_crowded());
     drop(turn);
     wait_until("the first level is compacted", || !rocks.is_crowded());
-    assert!(rocks.files().new.len() < MOST_FILES - BATCH_FILES);
+    assert!(rocks.files().new.len() < MOST_FILES - BATCH_FILES / 2);
 }
 
 #[test]

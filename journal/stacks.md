@@ -1,0 +1,3 @@
+# Stacks
+
+Compaction is planned by `disk/rocks/plan.rs`, and no longer by RocksDB. The measurements follow.
