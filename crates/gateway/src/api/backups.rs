@@ -20,6 +20,7 @@ use tidewell_model::request::{Request, Response};
 use tidewell_model::storage::HashRange;
 use tidewell_model::{ApiError, SpaceHash, limits};
 
+use super::all_shards::ask_all_shards;
 use super::snapshots::read_on;
 use super::{Answer, ok};
 use crate::Gateway;
@@ -199,17 +200,18 @@ pub async fn restore(
     }
 }
 
-/// Walks the shards by what each says of its own end, so a split on the way cannot hide one.
+/// Every shard once, in the order of their hashes.
 async fn survey(gateway: &Gateway) -> Result<Vec<Part>, ApiError> {
-    let (mut shards, mut next) = (Vec::new(), Some(0));
-    while let Some(hash) = next {
+    let survey = |hash| async move {
         match step(gateway, hash, CutStep::Survey).await? {
-            Response::Part(part) if part.range.first == hash => {
-                next = part.range.last.checked_add(1);
-                shards.push(part);
-            }
-            _ => return Err(wrong_response()),
+            Response::Part(part @ Part { range, .. }) if range.contains(hash) => Ok((part, range.last)),
+            _ => Err(wrong_response()),
         }
+    };
+    let mut shards = ask_all_shards(&gateway.calls, survey).try_concat().await?;
+    shards.dedup_by_key(|part| part.range);
+    if !shards.is_sorted_by(|low, high| low.range.last.checked_add(1) == Some(high.range.first)) {
+        return Err(unavailable("a shard has been split meanwhile"));
     }
     Ok(shards)
 }

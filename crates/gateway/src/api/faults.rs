@@ -1,11 +1,13 @@
 //! Faults injected on purpose, for tests of a real cluster.
 
+use futures_util::TryStreamExt;
 use serde::Deserialize;
 use serde_json::json;
 use tidewell_model::caller::Call;
 use tidewell_model::request::{InjectedFault, LoadFault, Request, Response};
 use tidewell_model::{ApiError, ErrorCode, Name, Text};
 
+use super::all_shards::ask_all_shards;
 use super::{Answer, ok};
 use crate::Gateway;
 use crate::auth::Claims;
@@ -55,16 +57,16 @@ pub async fn inject(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) -
     Ok(ok(&json!({})))
 }
 
-/// Walks the shards by what each says of its own end, so a split on the way cannot hide one.
 pub async fn clear(gateway: &Gateway, claims: &Claims) -> Answer {
     check_allowed(gateway, claims)?;
-    let mut next = Some(0);
-    while let Some(hash) = next {
-        match gateway.calls.call(Call::ClearFaults(hash), gateway.calls.deadline()).await? {
-            Response::FaultsCleared(last) if last >= hash => next = last.checked_add(1),
-            _ => return Err(wrong_response()),
+    let calls = &gateway.calls;
+    let clear = |hash| async move {
+        match calls.call(Call::ClearFaults(hash), calls.deadline()).await? {
+            Response::FaultsCleared(last) if last >= hash => Ok(((), last)),
+            _ => Err(wrong_response()),
         }
-    }
+    };
+    ask_all_shards(calls, clear).try_concat().await?;
     Ok(ok(&json!({})))
 }
 

@@ -1,5 +1,6 @@
 //! The API. A request is routed, its token and rights are checked, and only then is its body read.
 
+mod all_shards;
 mod backups;
 mod cluster;
 mod commits;

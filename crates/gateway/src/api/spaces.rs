@@ -9,17 +9,16 @@ use serde_json::{Value, json};
 use tidewell_model::caller::Call;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::roster::{Figures, Filter, Listed, Surveyed};
-use tidewell_model::storage::HashRange;
 use tidewell_model::wire::LaneId;
 use tidewell_model::{ApiError, ErrorCode, Millis, Name, SpaceHash};
 
+use super::all_shards::ask_all_shards;
 use super::{Answer, Scope, ok};
 use crate::Gateway;
 use crate::auth::Claims;
 use crate::calls::{Calls, unavailable, wrong_response};
 use crate::http::{bad_request, json_reply, page_limit, parse_param, query_params};
 
-const SURVEYED_AT_ONCE: usize = 32;
 const MEASURED_AT_ONCE: usize = 64;
 /// How long the answer waits for a deletion to complete, and how often it asks.
 const DELETION_WAIT: Millis = 4_000;
@@ -91,35 +90,33 @@ fn filter_of(query: &str) -> Result<(Filter, bool), ApiError> {
 }
 
 pub async fn survey_all(calls: &Calls, filter: &Filter) -> Result<Vec<Listed>, ApiError> {
-    let ranges = stream::iter(calls.known_ranges()).map(|range| survey_range(calls, range, filter));
-    let merge = |mut best: Vec<Listed>, more| {
-        best.extend(more);
+    let merge = |mut best: Vec<Listed>, more: Vec<Vec<Listed>>| {
+        best.extend(more.into_iter().flatten());
         filter.keep_best(&mut best);
         std::future::ready(Ok(best))
     };
-    ranges.buffer_unordered(SURVEYED_AT_ONCE).try_fold(Vec::new(), merge).await
+    ask_all_shards(calls, |first| survey_shard(calls, first, filter)).try_fold(Vec::new(), merge).await
 }
 
-/// Walks the shards by what each says of its own end, so a split on the way cannot hide a space.
-async fn survey_range(calls: &Calls, range: HashRange, filter: &Filter) -> Result<Vec<Listed>, ApiError> {
-    let (mut best, mut next) = (Vec::new(), Some(range.first));
-    while let Some(first) = next {
-        let Surveyed { spaces, layout: layout @ (last, lanes) } = survey(calls, first, filter).await?;
-        best.extend(spaces);
-        let others = (0..lanes)
-            .map(|index| LaneId { index, count: lanes })
-            .filter(|lane| !lane.has(first))
-            .filter_map(|lane| (first..=last).find(|&hash| lane.has(hash)));
-        for other in try_join_all(others.map(|hash| survey(calls, hash, filter))).await? {
-            if other.layout != layout {
-                return Err(unavailable("a shard changed while its spaces were being listed"));
-            }
-            best.extend(other.spaces);
+/// Also gives the shard's last hash.
+async fn survey_shard(
+    calls: &Calls,
+    first: SpaceHash,
+    filter: &Filter,
+) -> Result<(Vec<Listed>, SpaceHash), ApiError> {
+    let Surveyed { spaces: mut best, layout: layout @ (last, lanes) } = survey(calls, first, filter).await?;
+    let others = (0..lanes)
+        .map(|index| LaneId { index, count: lanes })
+        .filter(|lane| !lane.has(first))
+        .filter_map(|lane| (first..=last).find(|&hash| lane.has(hash)));
+    for other in try_join_all(others.map(|hash| survey(calls, hash, filter))).await? {
+        if other.layout != layout {
+            return Err(unavailable("a shard changed while its spaces were being listed"));
         }
-        filter.keep_best(&mut best);
-        next = (last < range.last).then(|| last + 1);
+        best.extend(other.spaces);
     }
-    Ok(best)
+    filter.keep_best(&mut best);
+    Ok((best, last))
 }
 
 /// A deleted space keeps its seq, and so reads like one that holds no documents.
