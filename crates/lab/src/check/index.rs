@@ -128,10 +128,10 @@ impl<'a> Index<'a> {
         self.replies.get(&tag).map_or(&[], Vec::as_slice)
     }
 
-    /// Whether its space's seq has leapt since, as it does at a restore or after a loss of power.
-    pub fn has_leapt_since(&self, run: &Run) -> bool {
-        let mut runs = self.runs.values().chain(self.replies.values()).flatten();
-        runs.any(|it| it.space == run.space && it.committed >= run.committed + tidewell_model::era::SEQ_LEAP)
+    /// Of the space's last run.
+    pub fn last_seq(&self, space: &str) -> Seq {
+        let runs = self.runs.values().chain(self.replies.values()).flatten();
+        runs.filter(|it| it.space == space).map(|it| it.committed).max().unwrap_or(0)
     }
 
     /// The values that were given to a space's secret, each with its seq if that is known.

@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewell_model::Text;
+use tidewell_model::era::SEQ_LEAP;
+use tidewell_model::{Seq, Text};
 
 use super::history::{Attempt, Entry, Failure, Record};
 use super::index::{Index, Run};
-use super::script::{Call, Cause, Step, Tag, mix, secret_path};
+use super::script::{Call, Cause, Receipt, Step, Tag, mix, secret_path};
 use super::verdict::{Verdict, Violation};
 
 /// A request of a committed run.
@@ -81,9 +82,10 @@ pub fn is_withheld(failure: &Failure) -> bool {
         && failure.message.starts_with("the server answered 404; its body is not shown")
 }
 
-/// Only an answer that could quote a lost secret may be shown without its body.
-fn may_be_withheld(index: &Index, made: &Made) -> bool {
-    (made.call.with_secret || made.call.url.is_none()) && index.has_leapt_since(&made.by)
+/// Only an answer that could quote a lost secret may be shown without its body. So the space's seq must have leapt while the
+/// request waited, as it does at a restore or after a loss of power.
+fn may_be_withheld(made: &Made, answered_by: Seq) -> bool {
+    (made.call.with_secret || made.call.url.is_none()) && answered_by >= made.by.committed + SEQ_LEAP
 }
 
 type Listed<'a, T> = BTreeSet<(&'a str, T)>;
@@ -109,7 +111,9 @@ fn check_listing<'a>(
         verdict.count("refused requests");
     } else if successes.is_empty() && !refusals.is_empty() {
         let own = withheld.iter().find(|(space, _)| *space == made.by.space).copied();
-        if own.is_some_and(|own| may_be_withheld(index, made) && withheld.remove(&own)) {
+        // A failure has no seq.
+        let answered_by = index.last_seq(made.by.space);
+        if own.is_some_and(|own| may_be_withheld(made, answered_by) && withheld.remove(&own)) {
             return verdict.count("withheld answers");
         }
         let detail = format_args!("{made:?} came as {attempts:?}, and no failure was listed");
@@ -126,15 +130,15 @@ fn check_answer(index: &Index, made: &Made, attempts: &[&Attempt], verdict: &mut
         verdict.flag(Violation::RequestLost, by.space, format_args!("{made:?} came as {attempts:?}"));
     }
     // The result of one that is withheld is its status.
-    let shows = |cause: &Cause, attempt: &Attempt| match *cause {
+    let shows = |reply: &Receipt, attempt: &Attempt| match reply.cause {
         Cause::Reply { result: Some(status @ (200 | 201 | 404)), .. } if attempt.answer != Some(status) => {
-            attempt.is_refusal == (status == 404) && may_be_withheld(index, made)
+            attempt.is_refusal == (status == 404) && may_be_withheld(made, reply.seq)
         }
-        _ => *cause == Cause::Reply { tag, result: attempt.answer },
+        _ => reply.cause == Cause::Reply { tag, result: attempt.answer },
     };
     let fits = |reply: &Run| {
         (reply.space, &reply.receipt.program) == (by.space, &by.receipt.program)
-            && answers().any(|attempt| shows(&reply.receipt.cause, attempt))
+            && answers().any(|attempt| shows(reply.receipt, attempt))
     };
     let replies = index.replies(tag);
     replies.iter().for_each(|_| verdict.count("replies to requests"));

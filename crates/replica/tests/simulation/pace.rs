@@ -111,6 +111,13 @@ fn writers_are_slowed_for_a_copy_that_could_never_catch_up_and_only_while_it_ask
     assert!(seconds.iter().any(|&taken| taken < 50), "{seconds:?}");
     assert_eq!(taken_in(&mut cluster, 1_000), 100);
 
+    // Writers that leave the copy time to catch up are never slowed.
+    cluster.restart_with(3, Disk::default());
+    cluster.await_that("the copy to catch up with ever rarer writes", |cluster| {
+        assert!(cluster.begin(leader, 0, true), "the writers were slowed");
+        cluster.role(3, 1) == Some(Role::Follower)
+    });
+
     cluster.restart_with(3, Disk::default());
     assert!((0..30_000).any(|_| taken_in(&mut cluster, 10) == 0), "the writers were never slowed");
     cluster.crash(3);

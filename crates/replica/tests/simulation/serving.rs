@@ -181,6 +181,22 @@ fn idle_groups_send_and_sync_next_to_nothing() {
 
 /// A log that grows without end makes restarts take ever longer. A dead member must not hold it up.
 #[test]
+fn a_store_with_little_disk_keeps_no_longer_log_for_a_member_that_may_come_back() {
+    let mut cluster = Cluster::new(1, 3, 2, tiny);
+    (0..2).for_each(|node| cluster.core(node).set_room_to_fetch(16_000));
+    cluster.crash(2);
+    let mut longest = 0;
+    for n in 0..5_000 {
+        cluster.offer_write(n % SPACES);
+        cluster.step();
+        longest = longest.max(cluster.nodes[0].disk.log.entry_count());
+    }
+    assert!(cluster.history.released > 4_500 && longest < 150, "{longest} entries");
+    cluster.start(2);
+    cluster.check();
+}
+
+#[test]
 fn the_log_stays_bounded_even_with_a_member_down() {
     let mut cluster = Cluster::new(1, 3, 2, tiny);
     cluster.crash(2);

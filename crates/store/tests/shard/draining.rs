@@ -172,10 +172,11 @@ fn new_partners_cost_no_read_and_no_old_one_is_taken_for_new() {
         partners.for_each(|number| drop(world.deliver(&format!("s{number}"), "a", &row)));
         world.disk.reads.get() - reads
     };
-    for first in [0, 200] {
+    // Sixteen that cost a read pay for listing 64 old ones.
+    for (first, paying) in [(0, 16), (200, 64)] {
         world.change_leader();
-        assert!(meet(world, first..first + 70) > 0);
-        assert_eq!(meet(world, first + 70..first + 200), 0);
+        assert!(meet(world, first..first + paying) > 0);
+        assert_eq!(meet(world, first + paying..first + 200), 0);
     }
     world.change_leader();
     for step in 0..10 {
