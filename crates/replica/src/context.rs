@@ -118,6 +118,8 @@ pub(crate) struct Context<T> {
     pub readable_copies: BTreeSet<ShardId>,
     /// Until then, this node's disk counts as slower than its peers'.
     pub slow_until: Millis,
+    /// This node has kept the last group that it won beside each of these from a lost leader.
+    pub owed_a_group: BTreeSet<NodeId>,
 }
 
 impl<T> Context<T> {
@@ -158,6 +160,7 @@ impl<T> Context<T> {
             fetches_scarce_rows: false,
             readable_copies: BTreeSet::new(),
             slow_until: 0,
+            owed_a_group: BTreeSet::new(),
             config,
         }
     }

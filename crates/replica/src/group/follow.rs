@@ -23,19 +23,29 @@ pub(super) struct Election {
     attempts: u64,
     attempt_term: u64,
     probe_at: Millis,
+    /// The one whose silence has made it stand.
+    pub lost_leader: Option<NodeId>,
 }
 
 impl Election {
     pub fn new<T>(context: &mut Context<T>) -> Self {
         let patience = context.jittered(context.config.election_ms);
         let campaign_at = context.now + patience;
-        Self { heard_leader: 0, patience, campaign_at, attempts: 0, attempt_term: 0, probe_at: campaign_at }
+        Self {
+            heard_leader: 0,
+            patience,
+            campaign_at,
+            attempts: 0,
+            attempt_term: 0,
+            probe_at: campaign_at,
+            lost_leader: None,
+        }
     }
 
     pub fn hear_leader(&mut self, at: Millis) {
         self.heard_leader = self.heard_leader.max(at);
         self.campaign_at = self.heard_leader + self.patience;
-        self.attempts = 0;
+        (self.attempts, self.lost_leader) = (0, None);
     }
 
     pub fn lose_leader<T>(&mut self, context: &mut Context<T>) {
@@ -244,6 +254,7 @@ impl<T> Group<T> {
         let defers =
             context.draining && context.now - self.election.heard_leader < 4 * context.config.election_ms;
         if self.may_campaign(context) && !defers {
+            self.election.lost_leader = self.leader().or(self.election.lost_leader);
             self.step(context, raft_codec::local(MessageType::MsgHup, self.raft.id));
         }
         if context.now >= self.election.probe_at {

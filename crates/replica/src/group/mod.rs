@@ -23,6 +23,7 @@ mod respond;
 mod retention;
 mod rollback;
 mod runner_up;
+mod sharing;
 mod slow_disk;
 mod spare;
 mod split_off;
@@ -38,6 +39,7 @@ use tidewell_model::{Millis, NodeId, ShardId, mark};
 
 pub use self::agreement::{Claim, Clocks, Referees};
 use self::follow::Election;
+use self::headway::Headway;
 pub(crate) use self::lead::Leadership;
 use self::recover::Recovery;
 use crate::Role;
@@ -268,6 +270,13 @@ impl<T> Group<T> {
             if is_news {
                 self.wake(context);
                 self.leadership.iter_mut().for_each(|leadership| leadership.forget_quiet_round());
+            }
+            // A copy that has been away was lost, and not stuck.
+            let follower = self.leadership.as_mut().and_then(|it| it.follower_mut(node));
+            if let Some(it) =
+                follower.filter(|it| context.now > it.heard.max(it.excused_at) + context.config.demote_ms)
+            {
+                it.headway = Headway::new(context.now);
             }
             if is_leader && change == PeerChange::Ended {
                 self.election.lose_leader(context);

@@ -47,6 +47,7 @@ pub struct Account {
     /// For each minute, by the word of its last leader. It counts from the next call.
     pub inherited: u32,
     credit: f32,
+    opened_at: Millis,
     /// When it last made a call, by both clocks.
     called_at: (Millis, Millis),
     seen_at: Millis,
@@ -102,6 +103,8 @@ pub struct Accounts {
     /// Of all spaces' runs. A new space starts with it.
     run_cost: Micros,
     pub unfinished: u64,
+    /// While a shard settles here whose rates nobody has told: when it came. The calls of spaces that are new since are usual.
+    pub trusts_since: Option<Millis>,
     sweep_at: Millis,
 }
 
@@ -123,7 +126,13 @@ impl Accounts {
 
     pub fn of(&mut self, space: &Name) -> &mut Account {
         let (called_at, event_cost) = ((self.now, self.calm_clock), EVENT_COST + self.run_cost);
-        let new = || Account { called_at, event_cost, timer_cost: EVENT_COST, ..Account::default() };
+        let new = || Account {
+            opened_at: self.now,
+            called_at,
+            event_cost,
+            timer_cost: EVENT_COST,
+            ..Account::default()
+        };
         let account = self.by_space.entry(space.clone()).or_insert_with(new);
         account.seen_at = self.now;
         account
@@ -141,7 +150,7 @@ impl Accounts {
 
     /// A call that `is_free` would get in whatever its class, and costs no credit.
     pub fn on_call(&mut self, space: &Name, weight: usize, is_free: bool) -> (Claim, &mut Account) {
-        let clocks = (self.now, self.calm_clock);
+        let (clocks, trusts_since) = ((self.now, self.calm_clock), self.trusts_since);
         let account = self.of(space);
         let last = std::mem::replace(&mut account.called_at, clocks);
         let (passed, calm) = (clocks.0.saturating_sub(last.0) as f32, (clocks.1 - last.1) as f32);
@@ -158,6 +167,9 @@ impl Accounts {
         let rate = MARGIN * account.usual;
         let depth = rate * DEPTH + LEAST_DEPTH;
         account.credit = (account.credit + rate * passed).min(depth);
+        if trusts_since.is_some_and(|since| account.opened_at >= since) {
+            return (Claim { class: Class::Usual, lead: LEAD as Millis, used: account.used }, account);
+        }
         let class = if account.credit >= 1.0 { Class::Usual } else { Class::Excess };
         if is_free {
             account.credit += CALM_CREDIT * (passed / SELDOM).min(1.0);

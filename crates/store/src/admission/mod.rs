@@ -109,6 +109,7 @@ impl Admission {
         for accounts in [&mut self.accounts, &mut self.signed, &mut self.forged] {
             accounts.update(now, passed, is_calm);
         }
+        self.accounts.trusts_since = self.surge.settles_since(now);
         if now < self.sweep_at {
             return;
         }

@@ -76,6 +76,11 @@ impl Surge {
         }
     }
 
+    /// When a shard came unannounced, if its backlog may still be why calls wait.
+    pub fn settles_since(&self, now: Millis) -> Option<Millis> {
+        (now < self.settled_at && !self.is_on(now)).then(|| self.settled_at - SETTLING)
+    }
+
     /// By class: `waits` are the longest, and `refused` tells whether any call has been since the last look.
     pub fn look(
         &mut self,
@@ -118,6 +123,7 @@ impl Surge {
             let (patience, long_wait) = match () {
                 _ if *until > 0 && now < *until + RELAPSE_WITHIN => (LONG_DELAY, LONG_DELAY / 2),
                 _ if is_urgent => (LONGEST_BURST, LONG_DELAY),
+                _ if now < self.settled_at => (PATIENCE[Class::Excess as usize], LONG_DELAY),
                 _ => (PATIENCE[index], LONG_DELAY),
             };
             // A few calls may pile up by chance.

@@ -602,6 +602,29 @@ fn a_new_leader_whose_caches_are_cold_for_seconds_refuses_nothing() {
 }
 
 #[test]
+fn a_lost_leaders_busiest_spaces_wait_no_longer_than_its_others() {
+    let (mut lane, mut keys) = (Lane::new(600), 0u64..);
+    while lane.now < 20_000 {
+        if lane.now == 10_000 {
+            lane.admission.on_new_shard();
+            lane.admission.update(lane.now);
+        }
+        // What has waited for the election comes at once.
+        let inherited = match lane.now {
+            ..10_000 => 0,
+            10_000 => 2_500,
+            _ => 25,
+        };
+        for (first, count) in [(0, 50), (300, inherited)] {
+            keys.by_ref().take(count).for_each(|key| lane.post(first + popular(key, 300), key));
+        }
+        lane.step(if (10_000..11_000).contains(&lane.now) { 60.0 } else { 100.0 });
+    }
+    let longest = lane.seconds.iter().flat_map(|second| &second.waits).max();
+    assert!(refusals(&lane.seconds) == 0 && longest <= Some(&1_100), "{longest:?}");
+}
+
+#[test]
 fn a_slow_and_crowded_lane_that_starts_near_its_peak_refuses_nothing() {
     for (pace, spaces, stall) in [(1.3, 20, 0), (1.3, 20, 500), (1.3, 200, 1_000), (100.0, 200, 1_000)] {
         let (mut lane, mut keys) = (Lane::new(spaces), 0u64..);

@@ -133,7 +133,7 @@ impl<T> Group<T> {
             && leadership.followers.iter().all(is_done)
     }
 
-    pub(super) fn send_heartbeats(&mut self, context: &mut Context<T>, beat: Beat) {
+    pub(in crate::group) fn send_heartbeats(&mut self, context: &mut Context<T>, beat: Beat) {
         let Some(leadership) = &mut self.leadership else { return };
         leadership.round += 1;
         if beat != Beat::Quiet {

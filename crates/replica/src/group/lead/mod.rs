@@ -253,6 +253,7 @@ impl<T> Group<T> {
             });
             leadership.set_followers(&self.record.layout, context);
             self.quiet_until = None;
+            self.sound_out_survivors(context);
         }
     }
 
@@ -378,6 +379,11 @@ impl<T> Group<T> {
                     self.step(context, transfer);
                 }
                 Some(_) => {}
+                None if self.election.lost_leader.is_some() => {
+                    self.led().handover =
+                        self.survivor_in_turn(context).map(|to| Handover { to, until: None });
+                    self.advance_leadership(context);
+                }
                 None => {
                     let range = *leadership.serving.insert(self.record.layout.range);
                     let is_first = last.index == Position::BIRTH.index + 1;
