@@ -369,6 +369,8 @@ pub struct Remarks {
     pub stalls: bool,
     /// The peers that it reaches only through a third node.
     pub cut_links: Vec<NodeId>,
+    /// The thousandths of its cores' time that a store could still give to more work, going by its queues.
+    pub slack: u16,
 }
 
 /// Whether a store could lead more, as its queues tell.

@@ -22,6 +22,8 @@ pub(crate) struct Shares {
     pub pressing: f32,
     /// This process's part of that.
     pub own: f32,
+    /// The part that the host of a virtual machine has withheld.
+    pub stolen: f32,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -51,7 +53,8 @@ impl Crowding {
             let is_niced = getpriority_process(None).is_ok_and(|nice| nice > 0);
             let pressing = if is_niced { share(|it| it.busy) } else { share(|it| it.busy - it.niced) };
             let own = used.saturating_sub(used_before).div_duration_f32(COUNT) / all as f32;
-            self.shares = Shares { busy: share(|it| it.busy), pressing, own: own.min(pressing) };
+            let (busy, stolen) = (share(|it| it.busy), share(|it| it.stolen));
+            self.shares = Shares { busy, pressing, own: own.min(pressing), stolen };
             self.last = (now, counts, used);
         }
         self.shares

@@ -16,13 +16,15 @@ pub(super) struct Condition {
     /// The share of the time in which its cores have lately been busy, and the share in which they ran this process.
     pub busy: f64,
     pub own_busy: f64,
+    /// The share that it could still give, going by its queues.
+    pub slack: f64,
     /// For how much longer its queues have lately waited than not.
     pub waited_for: Millis,
     /// For how long it has wanted no further shard to lead.
     pub sated_for: Millis,
     pub full_for: Millis,
     relieved_until: Option<Millis>,
-    /// Until then it does not even relieve another, or a nearly full cluster would pass its shards round.
+    /// Until then it relieves another only with ample slack, or a nearly full cluster would pass its shards round.
     pub spared_until: Millis,
     /// One of its copies was stuck. Until then it gets a copy only if no other store can make up for a loss.
     pub shunned_until: Millis,
@@ -38,6 +40,7 @@ impl Condition {
         }
         self.busy = smoothed(self.busy, busy, elapsed);
         self.own_busy = smoothed(self.own_busy, own_busy, elapsed);
+        self.slack = f64::from(activity.remarks.slack) / 1e3;
         let appetite = activity.appetite();
         self.waited_for = match appetite {
             Appetite::Overloaded => (self.waited_for + elapsed).min(policy.lasting),

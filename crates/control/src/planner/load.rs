@@ -2,11 +2,12 @@
 
 use tidewell_model::cluster_history::Reason;
 
+use super::condition::Condition;
 use super::fleet::{Fleet, Store};
 use super::subject::{FOLLOWERS_PART, Subject, Wish};
 use crate::protocol::{Appetite, Order};
 
-/// A taker may become this busy.
+/// A taker may become this busy, or busier if its queues show slack.
 const FULL: f64 = 0.85;
 /// While it opens a shard's spaces, a new leader has this many times the shard's usual work.
 const TAKEOVER: f64 = 1.3;
@@ -24,8 +25,9 @@ fn can_bear(fleet: &Fleet, taker: &Store, giver: &Store, work: f64) -> bool {
         let (own, mean) = fleet.work(store);
         busy / (own + FIXED_PART * mean).max(1.0)
     };
-    let busy = taker.condition.busy;
-    busy + work * price(taker, busy).max(price(giver, giver.condition.own_busy)) <= FULL
+    let Condition { busy, slack, .. } = taker.condition;
+    let room = if taker.is_spared { slack / 2.0 } else { slack.max(FULL - busy) };
+    work * price(taker, busy).max(price(giver, giver.condition.own_busy)) < room
 }
 
 /// Whether the store has the CPU time to lead that part of the subject's load, and to take it over.
@@ -35,8 +37,9 @@ pub(super) fn has_room(subject: &Subject, fleet: &Fleet, taker: &Store, part: f6
     subject.route.leader.is_some_and(|giver| can_bear(fleet, taker, fleet.store(giver), work))
 }
 
+/// While a store's writes wait for its disk, its queues are empty, although it has all the work that it can do.
 fn is_willing(store: &Store) -> bool {
-    store.is_open && !store.is_spared && store.appetite == Appetite::Willing
+    store.is_open && !store.stalls && store.appetite == Appetite::Willing
 }
 
 /// To each copy that could lead the shard, the least busy first.

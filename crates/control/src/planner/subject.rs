@@ -16,6 +16,9 @@ pub(super) const FOLLOWERS_PART: f64 = 0.25;
 /// A change of an empty, idle shard takes one unit of a [`TURN`]. Each of these adds another.
 const BYTES_PER_COST: u64 = 2 << 20;
 const LOAD_PER_COST: u64 = 8;
+/// How many lost copies a store may send, and take. One copy cannot use all that events leave, and in a team two stores have all
+/// that was lost.
+const REPAIRS_AT_ONCE: [u64; 2] = [4, 2];
 /// A new copy needs this many times its size on the disk, since compaction writes it again.
 const ROOM_FOR_A_REPAIR: u64 = 2;
 /// A move needs more, so that none goes back to a store that has just made room.
@@ -109,8 +112,10 @@ impl<'a> Subject<'a> {
             Order::Split(_) => (Scale::Leads, Vec::new()),
         };
         let cost = self.cost(scale);
-        let leaders = self.route.leader.map(|node| (node, TURN.min(cost * others.len().max(1) as u64)));
-        (scale, others.into_iter().map(|node| (node, cost)).chain(leaders).collect())
+        let is_repair = matches!(scale, Scale::Copies) && !self.report.lost.is_empty();
+        let [sent, taken] = if is_repair { REPAIRS_AT_ONCE.map(|it| TURN / it) } else { [TURN; 2] };
+        let leaders = self.route.leader.map(|node| (node, sent.min(cost * others.len().max(1) as u64)));
+        (scale, others.into_iter().map(|node| (node, cost.min(taken))).chain(leaders).collect())
     }
 
     pub fn stores_have_turn(&self, fleet: &Fleet, order: &Order) -> bool {

@@ -81,6 +81,7 @@ pub struct Cluster {
     pub rooms: BTreeMap<NodeId, u64>,
     /// What each node reports of its machine, in thousandths.
     pub busy: BTreeMap<NodeId, u16>,
+    pub slack: u16,
     pub start_numbers: BTreeMap<NodeId, u64>,
     transferred_at: BTreeMap<ShardId, Millis>,
     /// The bytes that each node has sent to members.
@@ -300,6 +301,7 @@ impl Cluster {
                 stopping,
                 remarks: Remarks {
                     own_busy: busy,
+                    slack: self.slack,
                     cores: self.cores,
                     stalls: self.stalling.contains(&node),
                     ..Remarks::default()

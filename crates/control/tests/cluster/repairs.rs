@@ -35,7 +35,7 @@ fn a_store_that_returns_after_fifteen_seconds_keeps_its_copies_and_their_repairs
         cluster.settle();
         assert_eq!(placement(&cluster), before);
         let (begun, orders) = (cluster.copies_added - added, cluster.take_orders());
-        assert!((1..=3).contains(&begun), "{begun}");
+        assert!((1..=8).contains(&begun), "{begun}");
         assert_eq!(orders[&(RecordKind::Move, Reason::Return)], begun);
         assert_whole(&mut cluster);
     }
@@ -48,7 +48,13 @@ fn repairs_take_turns_but_a_shard_with_one_copy_does_not_wait() {
     cluster.kill(dead);
     cluster.run(20_000);
     let is_in_repair = |cluster: &Cluster, shard| cluster.groups[&shard].route.replicas.len() > 3;
-    assert!((1..=2).contains(&cluster.shards().filter(|it| is_in_repair(&cluster, it.shard)).count()));
+    let repairs = Vec::from_iter(cluster.shards().filter(|it| is_in_repair(&cluster, it.shard)));
+    assert!(repairs.len() >= 3);
+    for node in cluster.members.keys() {
+        let sent = repairs.iter().filter(|it| it.leader == Some(*node)).count();
+        let taken = repairs.iter().filter(|it| it.replicas[3] == *node).count();
+        assert!(sent + 2 * taken <= 4, "a store sends {sent} and takes {taken}");
+    }
     let waiting =
         cluster.shards().find(|it| it.replicas.contains(&dead) && !is_in_repair(&cluster, it.shard));
     let waiting = waiting.unwrap().clone();

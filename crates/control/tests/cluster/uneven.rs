@@ -322,3 +322,19 @@ fn a_store_that_has_just_been_relieved_relieves_no_other() {
     cluster.run(20_000);
     assert!(led_by(&cluster, first) > led);
 }
+
+#[test]
+fn a_taker_that_looks_busy_has_room_if_its_queues_show_slack_and_its_disk_keeps_up() {
+    let relieves = |slack, stalls| {
+        let mut cluster = grown_to(3);
+        fill(&mut cluster, 600, Space { load: 2, bytes: 0 });
+        let stores = [0, 1, 2].map(|number| store(number).id());
+        (cluster.busy, cluster.slack) = (stores.map(|it| (it, 850)).into(), slack);
+        cluster.stalling.extend(stores.into_iter().filter(|_| stalls));
+        cluster.run(10_000);
+        cluster.appetites.insert(stores[0], Appetite::Overloaded);
+        cluster.run(5_000);
+        led_by(&cluster, stores[0]) < 8
+    };
+    assert_eq!([relieves(180, false), relieves(20, false), relieves(180, true)], [true, false, false]);
+}

@@ -9,6 +9,9 @@ use tidewell_model::Millis;
 use super::vitals::Vitals;
 
 const SLOW: Millis = 25;
+/// A core that its host has taken stops whatever thread is on it, and an event passes through five. So there a short wait in
+/// most queues goes with long ones for some events. Each hundredth that is stolen takes a millisecond off, down to this.
+const SLOW_WHEN_ROBBED: Millis = 5;
 /// A move costs more than a shorter spell does. Quick spells take back half their length.
 const WAITS_AFTER: Millis = 1_500;
 /// After it has given a shard away, a store must be slow for this long again.
@@ -20,9 +23,13 @@ const HICCUP: Millis = 250;
 const CALM_AFTER: Millis = 2_000;
 /// A new leader is slow while it opens its spaces.
 const SETTLING: Millis = 3_000;
+/// In thousandths of its cores, for a node in whose queues nothing waits.
+const MOST_SLACK: u64 = 300;
 
 #[derive(Debug, Default)]
 pub struct Health {
+    /// The share of its cores' time that their host has lately withheld.
+    pub stolen: f32,
     now: Millis,
     /// In microseconds, over about the last second.
     mean_delay: u64,
@@ -40,13 +47,17 @@ impl Health {
         let delay = raft_delay.max(delays.into_iter().rev().nth(lanes.len() / 2).unwrap_or(0));
         self.mean_delay = self.mean_delay * (1_000 - elapsed) / 1_000 + delay * elapsed;
         self.busy = Vitals::mean(lanes, |it| it.busy_permille).into();
-        self.slow_for = match delay >= SLOW {
+        self.slow_for = match delay >= self.limit() {
             true => (self.slow_for + elapsed).min(WAITS_AFTER + HICCUP),
             false => self.slow_for.saturating_sub(elapsed.div_ceil(2)),
         };
-        if delay >= SLOW && self.slow_for > HICCUP {
+        if delay >= self.limit() && self.slow_for > HICCUP {
             self.calm_at = now + CALM_AFTER;
         }
+    }
+
+    fn limit(&self) -> Millis {
+        SLOW.saturating_sub((100.0 * self.stolen) as Millis).max(SLOW_WHEN_ROBBED)
     }
 
     pub fn delay(&self) -> Millis {
@@ -56,6 +67,11 @@ impl Health {
     /// Whether work waits now, or has just done so.
     pub fn is_behind(&self) -> bool {
         self.slow_for > 0
+    }
+
+    /// Rounds grow with the load and get cheaper, so cores look about as busy at half of their peak as at all of it. Waits tell more.
+    pub fn slack(&self) -> u16 {
+        (MOST_SLACK * self.limit().saturating_sub(self.delay()) / SLOW) as u16
     }
 
     pub fn busy(&self) -> u64 {
@@ -100,6 +116,14 @@ mod tests {
         assert_eq!(run(&mut Health::default(), 9_000, 1, [80, 40]), Some(1_500));
         assert_eq!(run(&mut Health::default(), 9_000, 80, [0, 0]), Some(1_500));
         assert_eq!(run(&mut Health::default(), 9_000, 1, [5_000, 3]), None, "one space is the load");
+    }
+
+    #[test]
+    fn shorter_waits_count_on_a_machine_whose_host_takes_its_cores_but_that_alone_is_no_harm() {
+        let waits_after =
+            |stolen, delay| run(&mut Health { stolen, ..Health::default() }, 9_000, 1, [delay; 2]);
+        assert_eq!([waits_after(0.0, 10), waits_after(0.06, 12), waits_after(0.4, 3)], [None; 3]);
+        assert_eq!([waits_after(0.16, 10), waits_after(0.4, 5)], [Some(1_500); 2]);
     }
 
     #[test]

@@ -74,7 +74,7 @@ pub struct StoreHost<E: Engine> {
     sessions: u64,
     lineage: Lineage,
     elections: Elections,
-    /// The shards whose sessions have ended, and until when the lanes keep their calls for the next leader.
+    /// The shards that are between two sessions, and until when the lanes keep their calls for the next leader.
     vacated: BTreeMap<ShardId, Millis>,
     rollbacks_noticed: u64,
     /// They wait for the tick.
@@ -160,11 +160,12 @@ impl<E: Engine> StoreHost<E> {
         self.has_let_go
     }
 
-    /// Several times a second. `own_delay` is as a lane's.
-    pub fn note_vitals(&mut self, own_delay: Millis, lanes: &[Vitals]) {
+    /// Several times a second. `own_delay` is as a lane's, and `stolen` is the share of the cores' time that their host withholds.
+    pub fn note_vitals(&mut self, own_delay: Millis, lanes: &[Vitals], stolen: f32) {
         self.replicas.set_delay(lanes.iter().map(|it| it.delay + it.queue_wait).fold(own_delay, Millis::max));
         // Until then it is slow because it replays its log.
         if self.steering.has_rejoined {
+            self.succession.health.stolen = stolen;
             self.succession.health.observe(self.millis(), own_delay, lanes);
         }
     }
@@ -328,7 +329,11 @@ impl<E: Engine> StoreHost<E> {
                 room: self.room,
                 spaces_to_reencrypt: stats.iter().filter_map(to_reencrypt).collect(),
                 start_number: self.replicas.start_number(),
-                remarks: Remarks { stalls: self.replicas.stalls(), ..Remarks::default() },
+                remarks: Remarks {
+                    stalls: self.replicas.stalls(),
+                    slack: self.succession.health.slack(),
+                    ..Remarks::default()
+                },
                 ..Activity::default()
             }
             .with_appetite(appetite),
@@ -509,7 +514,11 @@ impl<E: Engine> StoreHost<E> {
                 self.steering.close_controller();
             }
             Event::Elected { group: CONTROL_GROUP, .. } => {}
-            Event::Elected { range, .. } => tell_all(&mut self.news, || Item::Elected(range)),
+            Event::Elected { group, range } => {
+                // It may hand the shard on before it serves.
+                self.vacated.insert(group, self.millis() + LONGEST_WAIT);
+                tell_all(&mut self.news, || Item::Elected(range));
+            }
             Event::Leading { group, term, is_first, .. } => self.begin_session(group, term, is_first),
             Event::SteppedDown { group } => self.end_session(group),
         }

@@ -111,6 +111,7 @@ impl MembershipTask {
                 None => self.questions.retain(|_, asker| asker.is_waiting()),
             }
             let shares = crowding.at(Duration::from_millis(now));
+            switchboard.parts().duty.store.iter().for_each(|store| *store.stolen.lock() = shares.stolen);
             self.member
                 .tick(now, || switchboard.parts().activity().with_cores(cores, shares.pressing, shares.own));
             self.shared.is_cut_off.store(self.member.is_cut_off(now), Ordering::Relaxed);

@@ -55,6 +55,8 @@ pub(crate) struct StoreInbox {
     pub compaction: Option<CompactionGauge>,
     /// For how long its leaders have taken no new work, because the engine was behind.
     pub time_stalled: Mutex<Duration>,
+    /// See [`crate::crowding::Shares::stolen`].
+    pub stolen: Mutex<f32>,
     pub(super) time_in_syncs: Mutex<Duration>,
     /// With the time at which they were taken; `None` until the core has had a map.
     pub(super) readings: Mutex<Option<(Millis, StoreReadings)>>,

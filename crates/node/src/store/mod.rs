@@ -193,7 +193,11 @@ impl Driver {
                 vitals_at = ended + vitals::INTERVAL;
                 crate::allocator::renew_spares();
                 let (lanes, delay) = (&self.switchboard.parts().duty.lanes, std::mem::take(&mut delay));
-                self.host.note_vitals(delay.as_millis() as Millis, &lanes.vitals());
+                self.host.note_vitals(
+                    delay.as_millis() as Millis,
+                    &lanes.vitals(),
+                    *self.inbox.stolen.lock(),
+                );
                 if self.host.has_let_go() {
                     lanes.begin_stopping();
                 }

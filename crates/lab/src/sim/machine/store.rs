@@ -279,7 +279,7 @@ impl SimStore {
     }
 
     pub fn note_vitals(&mut self, lanes: &[Vitals]) {
-        self.host.note_vitals(0, lanes);
+        self.host.note_vitals(0, lanes, 0.0);
     }
 
     pub fn has_let_go(&self) -> bool {
