@@ -36,7 +36,7 @@ enum Kind {
     OutboxRow(outbox::OutboxRow),
     Timer(rows::Timer),
     DueTimer(rows::DueTimer),
-    NextTick(rows::NextTick),
+    Tick(rows::NextTick),
     PendingRequest(rows::PendingRequest),
     KeyUse(rows::KeyUse),
     Conclusion(rows::Conclusion),

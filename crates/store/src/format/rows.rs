@@ -529,6 +529,7 @@ pub struct DueTimer {
 
 /// A schedule's next tick.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename = "Tick")]
 pub struct NextTick {
     pub program: Name,
     pub schedule: Schedule,
