@@ -6,23 +6,29 @@ use tidewell_model::storage::{Scan, Table};
 
 use super::Snapshot;
 use crate::format::rows::{OWED_EVENTS, SIZE};
-use crate::format::{successor, tables_of};
+use crate::format::{Header, Reader, successor, tables_of};
 use crate::problem::{Result, absent_if_malformed};
 
 /// A space of up to this many rows and bytes is measured on the spot.
 const ROWS_READ: u64 = 2_000;
 const BYTES_READ: u64 = 2 << 20;
 
+impl Reader<'_> {
+    pub(crate) fn figures(&self, header: &Header, bytes: u64) -> Result<Response> {
+        let owed = absent_if_malformed(self.get(&OWED_EVENTS, &()))?.unwrap_or_default();
+        Ok(Response::Figures(Figures {
+            bytes,
+            failures: header.failures(),
+            failed_queries: header.cold.usage.failed_queries(),
+            pending_events: header.pending_events + owed.values().sum::<u64>(),
+            is_being_deleted: header.is_being_deleted(),
+        }))
+    }
+}
+
 impl Snapshot<'_> {
     pub(super) fn figures(&self) -> Result<Response> {
-        let owed = absent_if_malformed(self.rows.get(&OWED_EVENTS, &()))?.unwrap_or_default();
-        Ok(Response::Figures(Figures {
-            bytes: self.bytes()?,
-            failures: self.header.failures(),
-            failed_queries: self.header.cold.usage.failed_queries(),
-            pending_events: self.header.pending_events + owed.values().sum::<u64>(),
-            is_being_deleted: self.header.is_being_deleted(),
-        }))
+        self.rows.figures(self.header, self.bytes()?)
     }
 
     fn bytes(&self) -> Result<u64> {
@@ -41,7 +47,7 @@ impl Snapshot<'_> {
             )?;
             if !is_small {
                 let size = absent_if_malformed(self.rows.get(&SIZE, &()))?.unwrap_or_default();
-                return Ok(bytes.max(if size.counted > 0 { size.counted } else { size.written }));
+                return Ok(bytes.max(size.counted));
             }
         }
         Ok(bytes)

@@ -194,6 +194,20 @@ fn the_first_listing_of_a_large_space_shows_what_it_holds_and_not_all_that_it_ha
 }
 
 #[test]
+fn a_space_whose_count_outlasts_a_listing_shows_what_has_been_counted() {
+    let world = &mut World::new(Mode::Warm);
+    for round in 0..600 {
+        world.put("a", &(round % 400).to_string(), &text(1_000_000 + round));
+    }
+    let megabytes = [0; 2].map(|_| {
+        let listing = world.send("a", Request::Figures);
+        world.pass(3_100);
+        crate::expect!(Response::Figures, world.replies.remove(&listing).unwrap().unwrap()).bytes / 1_000_000
+    });
+    assert!((100..400).contains(&megabytes[0]) && megabytes[1] == 400, "{megabytes:?}");
+}
+
+#[test]
 fn a_full_space_has_room_as_soon_as_its_limit_is_raised() {
     let world = &mut limited(Mode::Warm);
     fill(world, "a");

@@ -5,6 +5,7 @@
 //! and only a count can make it full.
 
 use tidewell_model::mark;
+use tidewell_model::request::Response;
 use tidewell_model::storage::{Scan, Table};
 
 use super::accounts::Accounts;
@@ -53,6 +54,12 @@ pub struct Count {
     accounts: Accounts,
     /// What had been written before the count began.
     written: Option<u64>,
+}
+
+impl Count {
+    pub fn found(&self) -> u64 {
+        self.bytes
+    }
 }
 
 impl Edit<'_, part::Quota> {
@@ -118,6 +125,11 @@ impl Edit<'_, part::Quota> {
     pub fn has_outgrown_its_count(&mut self) -> Result<bool> {
         let Size { counted, written, .. } = self.size()?;
         Ok(written > counted && !self.header.is_being_deleted())
+    }
+
+    /// For a listing that can wait no longer, if a count that is under way has found more than the last.
+    pub fn figures_so_far(&mut self, found: u64) -> Result<Option<Response>> {
+        (found > self.size()?.counted).then(|| self.stored.figures(&self.header, found)).transpose()
     }
 
     /// Comes after every rule.

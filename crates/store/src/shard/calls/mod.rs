@@ -136,16 +136,17 @@ impl Shard {
                 self.restore(call.context, call.space, backup, step).map(|it| Some(Response::Restored(it)))
             }
             Request::Figures => {
-                let needs_a_count = self.edit_in_any_state(call.context, call.space, |edit| {
+                let found = self.quota.counts.found_in(call.space);
+                let (needs_a_count, so_far) = self.edit_in_any_state(call.context, call.space, |edit| {
                     edit.values().refresh_figures()?;
-                    edit.quota().has_outgrown_its_count()
+                    Ok((edit.quota().has_outgrown_its_count()?, edit.quota().figures_so_far(found)?))
                 })?;
                 if needs_a_count
                     && self.quota.counts.keep_waiting(call.space, call.asker, call.context.now.mono)
                 {
                     return Ok(None);
                 }
-                self.pass_to_reader(call, request)
+                so_far.map_or_else(|| self.pass_to_reader(call, request), |figures| Ok(Some(figures)))
             }
             Request::Delete { tenant, seen, key } => {
                 self.delete(call.context, call.space, tenant, seen, key).map(Some)

@@ -16,7 +16,7 @@ const BYTES_PER_TICK: usize = 2 << 20;
 const LEAST_REST: Millis = 1_000;
 /// Listings get one step in this while.
 const LISTINGS_PACE: Millis = 30;
-/// How long a listing waits for a count. It then shows what is known.
+/// How long a listing waits for a count. It then shows what has been counted.
 const LISTINGS_PATIENCE: Millis = 3_000;
 const MOST_WAITING_LISTINGS: usize = 1_000;
 
@@ -70,6 +70,11 @@ impl Counts {
         let waits = is_coming && !self.is_releasing && self.listings.len() < MOST_WAITING_LISTINGS;
         self.listings.extend(waits.then(|| (now + LISTINGS_PATIENCE, space.clone(), asker)));
         waits
+    }
+
+    /// The bytes that the space's count has come across, if one is under way.
+    pub fn found_in(&self, space: &Name) -> u64 {
+        self.spaces.get(space).and_then(|it| it.under_way.as_ref()).map_or(0, |(count, ..)| count.found())
     }
 
     /// Whether a count that may find the space full is going to end.
