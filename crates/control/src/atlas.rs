@@ -34,6 +34,7 @@ pub(crate) enum Key {
     Fence(NodeId),
     ClusterVersion,
     Team(NodeId),
+    Disk(NodeId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +60,8 @@ pub(crate) enum Entry {
     ClusterVersion(Version),
     /// From version 6. A store's.
     Team(NodeId, TeamId),
+    /// From version 6. The size of a store's.
+    Disk(NodeId, u64),
 }
 
 /// A time in which a store was down and had no vote, so that no roll call need wait for it. The later is the greater.
@@ -83,6 +86,7 @@ impl Entry {
             Self::Fence(fence) => Key::Fence(fence.store.id()),
             Self::ClusterVersion(_) => Key::ClusterVersion,
             Self::Team(store, _) => Key::Team(*store),
+            Self::Disk(store, _) => Key::Disk(*store),
         }
     }
 
@@ -208,6 +212,10 @@ impl Atlas {
 
     pub(crate) fn team(&self, store: NodeId) -> Option<TeamId> {
         if let Some(Entry::Team(_, team)) = self.get(Key::Team(store)) { Some(*team) } else { None }
+    }
+
+    pub(crate) fn disk_bytes(&self, store: NodeId) -> Option<u64> {
+        if let Some(Entry::Disk(_, bytes)) = self.get(Key::Disk(store)) { Some(*bytes) } else { None }
     }
 
     fn absence(&self, store: NodeId) -> Option<Absence> {
@@ -367,6 +375,9 @@ impl Atlas {
         let mut change = MapChange { is_genesis, ..MapChange::default() };
         change.replaces_routes = version == 0;
         change.cluster_version = (version == 0).then_some(FIRST);
+        if self.newer_than(version).any(|(_, it)| matches!(it, Entry::Disk(..) | Entry::Retired(_))) {
+            change.smallest_disk = self.stores().filter_map(|store| self.disk_bytes(store)).min();
+        }
         for (_, entry) in self.newer_than(version) {
             match entry.clone() {
                 Entry::Node { info, .. } => change.nodes.push(info),
@@ -379,7 +390,8 @@ impl Atlas {
                 | Entry::Era(_)
                 | Entry::Absence(..)
                 | Entry::Fence(_)
-                | Entry::Team(..) => {}
+                | Entry::Team(..)
+                | Entry::Disk(..) => {}
             }
         }
         change
@@ -463,6 +475,27 @@ mod tests {
         assert!(copy.apply(newest.since(1)));
         assert!(!copy.apply(late));
         assert_eq!(copy, newest);
+    }
+
+    #[test]
+    fn a_change_tells_of_the_smallest_disk_among_the_stores_that_have_not_retired() {
+        let mut atlas = Atlas::default();
+        let mut add = |entry| {
+            let before = atlas.version();
+            atlas.insert(before + 1, entry);
+            atlas.change_since(before).smallest_disk
+        };
+        let [one, other] = ["one", "other"].map(|name| {
+            let (name, role) =
+                (tidewell_model::Name::new(name).unwrap(), tidewell_model::cluster::Role::Store);
+            let (machine, zone, address, url) = Default::default();
+            let info = NodeInfo { name, role, machine, zone, address, url };
+            assert_eq!(add(Entry::Node { info: info.clone(), draining: false }), None);
+            info.id()
+        });
+        let entries =
+            [Entry::Disk(one, 50), Entry::Disk(other, 20), Entry::Disk(other, 70), Entry::Retired(one)];
+        assert_eq!(entries.map(add), [50, 20, 50, 70].map(Some));
     }
 
     #[test]

@@ -371,6 +371,8 @@ pub struct Remarks {
     pub cut_links: Vec<NodeId>,
     /// The thousandths of its cores' time that a store could still give to more work, going by its queues.
     pub slack: u16,
+    /// The size of a store's disk.
+    pub disk_bytes: u64,
 }
 
 /// Whether a store could lead more, as its queues tell.

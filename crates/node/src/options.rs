@@ -73,7 +73,7 @@ pub struct Options {
     /// An executor's budget for compiled programs, on top of their eighth of --memory
     #[arg(long, value_name = "SIZE", default_value = "0")]
     pub code_memory: ByteSize,
-    /// The most that one space may store [default: a fifth of the store's disk]
+    /// The most that one space may store [default: a fifth of the smallest store's disk]
     #[arg(long, value_name = "SIZE")]
     pub space_size: Option<ByteSize>,
     /// With less free disk than this beyond what compactions need, a store's shards refuse new data [default: a tenth of the disk, at most 4 GiB]

@@ -343,8 +343,8 @@ impl Node {
     }
 
     fn shard_config(&self, data: &Path) -> anyhow::Result<tidewell_store::Config> {
-        let space_bytes = SpaceLimit::new(&self.options, data).measure();
-        let space_bytes = space_bytes.with_context(|| data.display().to_string())?;
+        let limit = SpaceLimit::new(&self.options, data);
+        let space_bytes = limit.by(limit.measure_disk().with_context(|| data.display().to_string())?);
         let retention = self.options.retention.as_millis() as u64;
         let keyring = self.secrets.keyring();
         let config = tidewell_store::Config::new(self.info.id(), retention, self.memory().0 / 4, keyring);

@@ -1,4 +1,4 @@
-//! What one space may store. By default that follows the size of the disk, which can change under a running node.
+//! What one space may store. By default that follows the cluster's smallest disk, which can change under a running node.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -19,11 +19,12 @@ impl SpaceLimit {
         Self { given: options.space_size, folder: folder.into() }
     }
 
-    pub fn measure(&self) -> io::Result<u64> {
-        if let Some(given) = self.given {
-            return Ok(given.as_u64());
-        }
+    pub fn measure_disk(&self) -> io::Result<u64> {
         let volume = rustix::fs::statvfs(&self.folder)?;
-        Ok(volume.f_blocks * volume.f_frsize / SPACES_TO_FILL_A_DISK)
+        Ok(volume.f_blocks * volume.f_frsize)
+    }
+
+    pub fn by(&self, disk_bytes: u64) -> u64 {
+        self.given.map_or(disk_bytes / SPACES_TO_FILL_A_DISK, |given| given.as_u64())
     }
 }

@@ -18,6 +18,7 @@ use tidewell_model::cluster_history::RecordKind;
 use tidewell_model::era::Era;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::{ReadError, Scan, Table, Txn};
+use tidewell_model::version::SIXTH;
 use tidewell_model::{BootId, HashMap, Message, Millis, NodeId, mark};
 
 use self::finalize::Builds;
@@ -334,6 +335,7 @@ impl Controller {
             self.store(txn, Entry::Node { info, draining: self.atlas.is_draining(node) });
         }
         self.end_absence(txn, node);
+        self.note_disk(txn, node, activity.remarks.disk_bytes);
         self.note_report(now, node, is_first.then_some((stamp.boot, is_new)), &activity);
         if activity.remarks.wall > 0 && activity.led.iter().any(|it| it.route.shard == CONTROL_GROUP) {
             self.history.set_clock(now, activity.remarks.wall);
@@ -349,6 +351,14 @@ impl Controller {
         }
         self.builds.hear(now, node, build, cluster_version);
         self.roll.hear(now, node, stamp, path, activity);
+    }
+
+    /// The size of some file systems wavers, which must not keep changing the map.
+    fn note_disk(&mut self, txn: &mut dyn Txn, store: NodeId, bytes: u64) {
+        let is_news = self.atlas.disk_bytes(store).is_none_or(|known| known.abs_diff(bytes) > known / 32);
+        if bytes > 0 && is_news && self.atlas.cluster_version() >= SIXTH {
+            self.store(txn, Entry::Disk(store, bytes));
+        }
     }
 
     fn hear_of_group(&mut self, now: Millis, txn: &mut dyn Txn, path: &[NodeId], report: ShardReport) {

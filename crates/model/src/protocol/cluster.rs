@@ -110,6 +110,8 @@ pub struct MapChange {
     pub is_genesis: bool,
     /// From this change on, what that version has may be sent and stored.
     pub cluster_version: Option<Version>,
+    /// Its size, among all stores. From version 6.
+    pub smallest_disk: Option<u64>,
 }
 
 impl MapChange {

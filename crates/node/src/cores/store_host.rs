@@ -91,6 +91,9 @@ pub struct StoreHost<E: Engine> {
     has_let_go: bool,
     /// See [`Activity::room`].
     room: Option<u64>,
+    disk_bytes: u64,
+    /// By the map.
+    smallest_disk: Option<u64>,
     reads: Vec<ReadJob>,
     /// When the latest backup was cut, which may be before the start of the process.
     backed_up_at: Option<i64>,
@@ -125,6 +128,8 @@ impl<E: Engine> StoreHost<E> {
             timers_at: 0,
             has_let_go: false,
             room: None,
+            disk_bytes: 0,
+            smallest_disk: None,
             reads: Vec::new(),
             backed_up_at: None,
             work: Work::default(),
@@ -146,6 +151,7 @@ impl<E: Engine> StoreHost<E> {
     }
 
     pub fn on_map(&mut self, change: &MapChange) {
+        self.smallest_disk = change.smallest_disk.or(self.smallest_disk);
         self.steering.on_map(&mut self.replicas, change);
     }
 
@@ -168,6 +174,12 @@ impl<E: Engine> StoreHost<E> {
             self.succession.health.stolen = stolen;
             self.succession.health.observe(self.millis(), own_delay, lanes);
         }
+    }
+
+    /// Returns the size of the cluster's smallest disk, or this one's until the map has any.
+    pub fn note_disk_bytes(&mut self, bytes: u64) -> u64 {
+        self.disk_bytes = bytes;
+        self.smallest_disk.unwrap_or(bytes)
     }
 
     /// What one space may store from now on.
@@ -332,6 +344,7 @@ impl<E: Engine> StoreHost<E> {
                 remarks: Remarks {
                     stalls: self.replicas.stalls(),
                     slack: self.succession.health.slack(),
+                    disk_bytes: self.disk_bytes,
                     ..Remarks::default()
                 },
                 ..Activity::default()

@@ -226,7 +226,8 @@ impl Driver {
         let has_asked_for_flush = self.reserve.awaits_flush();
         let room = self.reserve.room(self.host.replicas().engine_mut());
         self.host.set_room(room);
-        if let Ok(bytes) = self.space_limit.measure()
+        if let Ok(bytes) = self.space_limit.measure_disk()
+            && let bytes = self.space_limit.by(self.host.note_disk_bytes(bytes))
             && self.space_bytes.replace(bytes) != Some(bytes)
         {
             self.host.set_space_bytes(bytes);
