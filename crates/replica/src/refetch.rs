@@ -23,9 +23,6 @@ pub(crate) const RECORDS: ShardId = STARTS - 1;
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct LoggedRecords {
     by_group: BTreeMap<ShardId, Record>,
-    /// Since version 5. A start that finds any goes on keeping them, whatever its map says.
-    #[serde(skip)]
-    pub are_kept: bool,
     #[serde(skip)]
     has_changed: bool,
 }
@@ -35,7 +32,7 @@ impl LoggedRecords {
         let is_same = |it: &Record| it.layout == record.layout && it.splits.last() == record.splits.last();
         if record.contents == Contents::Absent {
             self.has_changed |= self.by_group.remove(&group).is_some();
-        } else if self.are_kept && !self.by_group.get(&group).is_some_and(is_same) {
+        } else if !self.by_group.get(&group).is_some_and(is_same) {
             self.by_group.insert(group, Record { contents: Contents::Partial, ..record.clone() });
             self.has_changed = true;
         }

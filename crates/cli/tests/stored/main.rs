@@ -137,6 +137,19 @@ async fn a_backup_of_format_5_restores_whole() {
     restores_whole(5).await;
 }
 
+/// The space `early` is in its whole copy, and all else comes as changes.
+#[tokio::test]
+async fn a_continuous_backup_of_format_5_restores_whole() {
+    let cluster = restored("5-points");
+    check_all_is_there(&cluster).await;
+    let client = Client::new(&cluster.urls(), &cluster.token).unwrap();
+    assert_eq!(client.get("early", "edited").await.unwrap(), 2);
+    assert_eq!(
+        Vec::from_iter(client.list("early", "").await.unwrap().iter().map(|it| &*it.id)),
+        ["edited", "kept"]
+    );
+}
+
 async fn restores_whole(format: u8) {
     check_all_is_there(&restored(format)).await;
 }

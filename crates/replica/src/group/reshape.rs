@@ -63,7 +63,7 @@ impl<T> Group<T> {
         {
             return Err(Refused::Invalid("a swap needs a follower and a learner"));
         }
-        if context.version == FIRST || !self.are_children_in_map(context, SPLITS_KEPT) {
+        if !self.are_children_in_map(context, SPLITS_KEPT) {
             return Err(Refused::Busy);
         }
         let joint = layout.with_both(swap, Standing::Outgoing, Standing::Incoming);

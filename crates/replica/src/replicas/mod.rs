@@ -63,10 +63,7 @@ impl<E: Engine, T> Replicas<E, T> {
                     context.rumours = context.tickets.halts().clone();
                 }
                 STARTS => context.starts = decode_stored(STARTS, &stored.state)?,
-                RECORDS => {
-                    context.records = decode_stored(RECORDS, &stored.state)?;
-                    context.records.are_kept = true;
-                }
+                RECORDS => context.records = decode_stored(RECORDS, &stored.state)?,
                 id => found.entry(id).or_insert((Record::BLANK, None)).1 = Some(stored),
             }
         }

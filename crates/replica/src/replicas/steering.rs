@@ -8,7 +8,7 @@ use tidewell_model::cluster::CONTROL_GROUP;
 use tidewell_model::era::Era;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::HashRange;
-use tidewell_model::version::{FIRST, Version};
+use tidewell_model::version::Version;
 use tidewell_model::{BootId, NodeId, ShardId, SpaceHash};
 
 use super::Replicas;
@@ -99,7 +99,6 @@ impl<E: Engine, T> Replicas<E, T> {
     /// The cluster has been finalized at this version.
     pub fn note_version(&mut self, version: Version) {
         self.context.version = version;
-        self.context.records.are_kept |= version > FIRST;
         self.groups.values_mut().for_each(|group| group.mark_dirty(&mut self.context));
     }
 
