@@ -1,11 +1,12 @@
 //! A machine whose wall clock is wrong.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use serde_json::json;
 use tidewell_lab::client::Client;
 use tidewell_lab::local::{LocalCluster, Options};
 
+use crate::requests::{Server, cluster_that_may_reach};
 use crate::support::{Space, assert_contains, eventually, options};
 
 pub const DAY_MS: u64 = 86_400_000;
@@ -118,6 +119,104 @@ fn two_machines_with_different_times_take_writes_and_refuse_events_until_the_thi
     assert_eq!(space.get("timers").is(200)["timers"], json!([]));
     assert_eq!(space.get("failures").is(200)["failures"], json!([]));
     space.get("docs/fired").is(404);
+}
+
+/// Enough of them that each store leads some.
+fn teams(first: &Space) -> Vec<Space> {
+    Vec::from_iter((0..24).map(|number| Space::on(first.cluster.clone(), &format!("team{number}"))))
+}
+
+fn await_a_space_led_by(first: &Space, leader: &str) {
+    let leads = |space: &Space| space.get("").is(200)["leader"] == leader;
+    eventually("a space that it leads", || teams(first).iter().any(leads).then_some(()));
+}
+
+/// A fast crystal moves the monotonic clock too. By that clock the timers are due after 64 s.
+#[test]
+fn a_racing_clock_beside_a_dead_machine_fires_no_timer_ahead_of_its_cancel() {
+    const DELAY: Duration = Duration::from_secs(70);
+    let mut cluster = LocalCluster::start(options("")).unwrap();
+    let racing = ["env", "FAKETIME=+5 x1.1", "LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1"];
+    cluster.nodes[0].command.splice(0..0, racing.map(String::from));
+    let [fast, dead] = [0, 2].map(|node| cluster.nodes[node].name.clone());
+    cluster.restart(&fast).unwrap();
+    let first = Space::once_ready(cluster, "first");
+    let program = "on: {
+        arm(ctx, delayMs) { ctx.send('p/_due', 1, { delayMs, key: 'k' }); },
+        cancel(ctx) { ctx.cancel('k'); },
+        _due(ctx) { ctx.set('fired', Date.now()); },
+    }";
+    teams(&first).iter().for_each(|space| drop(space.deploy("p", program)));
+    await_a_space_led_by(&first, &fast);
+    let (began, due_at) = (Instant::now(), now() + DELAY.as_millis() as u64);
+    teams(&first).iter().for_each(|space| drop(space.run("arm", DELAY.as_millis())));
+    let mut cluster = first.into_cluster();
+    cluster.kill(&dead).unwrap();
+
+    // Two clocks that differ take no event, so the cancels need the third machine.
+    std::thread::sleep(Duration::from_secs(66).saturating_sub(began.elapsed()));
+    cluster.restart_killed().unwrap();
+    let first = Space::on(cluster.into(), "first");
+    eventually("its port", || status_at(&first.cluster.nodes[2].url, ""));
+    let were_in_time = Vec::from_iter(teams(&first).iter().map(|space| {
+        space.run("cancel", "null");
+        began.elapsed() < DELAY - Duration::from_secs(1)
+    }));
+    std::thread::sleep((DELAY + Duration::from_secs(5)).saturating_sub(began.elapsed()));
+    for (space, was_in_time) in teams(&first).iter().zip(were_in_time) {
+        let fired = space.get("docs/fired");
+        assert!(
+            fired.status == 404 || !was_in_time && fired.is(200).as_u64() >= Some(due_at - 1_000),
+            "{fired:?}"
+        );
+        assert_eq!(space.get("failures").is(200)["failures"], json!([]));
+    }
+}
+
+/// The requests are accepted beforehand, and the receiver turns them away until two of the machines have restarted.
+#[test]
+fn a_slow_clock_beside_a_dead_machine_signs_no_request_with_its_time() {
+    let server = Server::start(vec!["503 Busy".into()]);
+    let mut cluster = cluster_that_may_reach(&server);
+    let slow = set_clock(&mut cluster, 0, "-10m");
+    cluster.restart(&slow).unwrap();
+    let first = Space::once_ready(cluster, "first");
+    let program =
+        "on: { paid(ctx, url) { ctx.request(url, { body: ctx.space, sign: ctx.secret('key') }); } }";
+    for space in teams(&first) {
+        space.deploy("p", program);
+        space.send("PUT secrets/key", json!("whsec_MDEyMzQ1Njc4OWFiY2RlZjAxMjM0NTY3ODlhYmNkZWY=")).is(200);
+    }
+    let began = now() / 1_000;
+    teams(&first).iter().for_each(|space| drop(space.run("paid", json!(server.url()))));
+    let mut cluster = first.into_cluster();
+    cluster.kill_all().unwrap();
+    let (third, turned_away) = (cluster.nodes.pop().unwrap(), server.requests().len());
+    server.go_on_with("200 OK");
+    cluster.restart_killed().unwrap();
+    let first = Space::once_ready(cluster, "first");
+    await_a_space_led_by(&first, &slow);
+    std::thread::sleep(Duration::from_secs(10));
+
+    let mut cluster = first.into_cluster();
+    cluster.nodes.push(third);
+    cluster.restart_killed().unwrap();
+    let first = Space::once_ready(cluster, "first");
+    for space in teams(&first) {
+        eventually("its request to end", || {
+            (space.get("requests").is(200)["requests"] == json!([])).then_some(())
+        });
+        assert_eq!(space.get("failures").is(200)["failures"], json!([]));
+        assert!(
+            server.requests()[turned_away..].iter().any(|it| it.ends_with(&space.name)),
+            "{}",
+            space.name
+        );
+    }
+    for request in server.requests() {
+        let time = request.lines().find_map(|line| line.strip_prefix("webhook-timestamp: ")).unwrap();
+        assert!((began - 2..=now() / 1_000 + 2).contains(&time.parse().unwrap()), "{request}");
+    }
 }
 
 /// Of one attempt at a route that needs nothing but a good token. `None` if nothing listens.
