@@ -18,7 +18,7 @@ impl<T> Group<T> {
             tracing::warn!(
                 group = self.id,
                 "stepping down: this copy is older than the map; \
-                 if no other takes over, the group has been rolled back and waits for `tidewell cluster recover`"
+                 if no other takes over, the group waits for `tidewell cluster recover`"
             );
             self.raft.become_follower(self.raft.term, raft::INVALID_ID);
             return self.collect(context);
