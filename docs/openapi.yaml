@@ -977,6 +977,9 @@ paths:
         from the reply on. With `delay` they take `ms` longer. With `flaky` they fail as in an outage for `ms`, and events
         wait. With `fail` no copy can read them, and events fail with `load_failed`. What is cached stays so until an
         `evict`, which moves the space's lease and drops its cache.
+        `age` is for benchmarks, and cannot be undone. It makes the space's shard at least `ms` old, which expires real keys
+        and outcomes too. It adds those of so many invented `events`, and records one effect to and from each of so many
+        `partners`, which are named by `prefix` and a number from 0. Each partner needs the same fault. Both counts go up to 65,535.
       requestBody:
         required: true
         content:
@@ -985,10 +988,12 @@ paths:
               type: object
               required: [kind, space]
               properties:
-                kind: { enum: [load, evict] }
+                kind: { enum: [load, evict, age] }
                 space: { $ref: "#/components/schemas/Name" }
                 prefix: { type: string }
                 mode: { enum: [delay, flaky, fail] }
+                events: { $ref: "#/components/schemas/Count" }
+                partners: { $ref: "#/components/schemas/Count" }
                 ms: { $ref: "#/components/schemas/Count" }
       responses: { "200": { $ref: "#/components/responses/Object" }, default: { $ref: "#/components/responses/Error" } }
     delete: { operationId: clearFaults, summary: End all injected faults, responses: { "200": { $ref: "#/components/responses/Object" }, default: { $ref: "#/components/responses/Error" } } }

@@ -83,3 +83,6 @@ pub enum Deletion {}
 
 /// `restore.rs`, `direct/put_back.rs` and `inspection.rs`.
 pub enum Restore {}
+
+/// An invented past, for tests: `direct/ageing.rs`.
+pub enum Ageing {}

@@ -4,7 +4,8 @@ use futures_util::TryStreamExt;
 use serde::Deserialize;
 use serde_json::json;
 use tidewell_model::caller::Call;
-use tidewell_model::request::{InjectedFault, LoadFault, Request, Response};
+use tidewell_model::request::{InjectedFault, LoadFault, Past, Request, Response};
+use tidewell_model::version::SIXTH;
 use tidewell_model::{ApiError, ErrorCode, Name, Text};
 
 use super::all_shards::ask_all_shards;
@@ -29,6 +30,17 @@ enum Fault {
     Evict {
         space: Text,
     },
+    Age {
+        space: Text,
+        #[serde(default)]
+        ms: u32,
+        #[serde(default)]
+        events: u16,
+        #[serde(default)]
+        partners: u16,
+        #[serde(default)]
+        prefix: Text,
+    },
 }
 
 #[derive(Deserialize)]
@@ -43,6 +55,12 @@ pub async fn inject(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) -
     check_allowed(gateway, claims)?;
     let (space, fault) = match parse_object(&body.read("the fault", BODY_BYTES).await?)? {
         Fault::Evict { space } => (space, InjectedFault::Evict),
+        Fault::Age { .. } if gateway.backend.version() < SIXTH => {
+            return Err(bad_request("the fault `age` needs the upgrade to be finalized"));
+        }
+        Fault::Age { space, ms, events, partners, prefix } => {
+            (space, InjectedFault::Age(Past { age: ms.into(), events, partners, prefix }.into()))
+        }
         Fault::Load { space, prefix, mode, ms } => {
             let mode = match (mode, ms) {
                 (Mode::Delay, Some(ms)) => LoadFault::Delay(ms.into()),

@@ -4,6 +4,7 @@
 //! against a cluster: [`Run::prepare`], then any number of [`Run::stage`]s, then [`Run::check`]. It
 //! goes on through the failure of nodes, so faults may be injected meanwhile.
 
+mod ageing;
 mod audience;
 mod command;
 mod cores;

@@ -280,8 +280,25 @@ impl std::fmt::Debug for Secret {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum InjectedFault {
-    Load { prefix: Text, mode: LoadFault },
+    Load {
+        prefix: Text,
+        mode: LoadFault,
+    },
     Evict,
+    /// From version 6.
+    Age(Box<Past>),
+}
+
+/// What a space is to seem to have been through.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Past {
+    /// Its shard is then at least this old.
+    pub age: Millis,
+    /// Each leaves a key and an outcome.
+    pub events: u16,
+    /// It has exchanged an effect with each space that is named by the prefix and a number below this.
+    pub partners: u16,
+    pub prefix: Text,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -120,3 +120,24 @@ fn an_outcome_of_format_3_is_found_until_its_event_is_retried() {
     world.ok("a", Request::RetryFailure(id.clone()));
     assert_eq!(world.outcome("a", &id), None);
 }
+
+#[test]
+fn an_invented_past_leaves_real_rows_that_expire_as_the_shard_is_aged() {
+    use tidewell_model::request::{InjectedFault, Past};
+
+    in_every_mode(|world| {
+        world.install("a");
+        let mut age = |age, events, partners| {
+            let past = Past { age, events, partners, prefix: "b-".into() };
+            world.ok("a", Request::InjectFault(InjectedFault::Age(past.into())));
+            world.pass(100);
+            let pairs = ['m', 's'].map(|tag| world.keys(Table::Data, "a", tag).len());
+            (world.aging_keys("a", 'k').len(), pairs)
+        };
+        assert_eq!(age(0, 30, 5), (30, [5, 5]));
+        assert_eq!(age(RETENTION, 20, 7), (50, [7, 7]));
+        assert_eq!(age(RETENTION * 3 / 2, 0, 0), (20, [7, 7]));
+        let id = handled_post(world, "real");
+        assert_eq!((posted(world, "real"), world.outcome("a", &id)), (id, Some(Ok(json("7")))));
+    });
+}

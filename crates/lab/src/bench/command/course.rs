@@ -44,6 +44,9 @@ impl Args {
         let mut size = workload.size();
         let run = Run::new(workload, client.clone(), seed);
         run.prepare().await?;
+        if let Some(events) = self.aged {
+            run.age(events).await?;
+        }
         if self.watchers > 0 {
             run.seat_watchers(self.watchers, self.watch_connections).await?;
         }
@@ -63,6 +66,9 @@ impl Args {
                 cold.check().await?;
             } else {
                 wait_for_quiet(&nodes).await;
+                if self.aged.is_some() {
+                    run.expire_in(self.warm_up + self.duration / 4).await?;
+                }
                 self.stages(&run, plans, cluster, &mut stages).await?;
             }
             run.clone().check().await

@@ -63,6 +63,10 @@ pub struct Args {
     /// First makes this many further small spaces, which stay idle, and checks a sample of them at the end
     #[arg(long, default_value_t = 0, global = true)]
     idle_spaces: u32,
+    /// First gives a new cluster the keys and outcomes of this many events, and has all pairs of spaces meet.
+    /// The oldest expire during the first rate. Nodes need --allow-faults
+    #[arg(long, global = true, value_name = "EVENTS")]
+    aged: Option<u64>,
     /// The generator's cores [default: all but the servers']
     #[arg(long, global = true)]
     generator_cores: Option<Cores>,

@@ -71,6 +71,7 @@ impl Args {
             "--own-cores needs one of --server-cores for each of the {nodes} nodes"
         );
         let injects = matches!(self.subject, Subject::Workload(Choice::Cold { .. }) | Subject::Shapes(_))
+            || self.aged.is_some()
             || self.fault == Some(Fault::Loads);
         let memory = self.memory.iter().map(|size| format!("--memory={size}"));
         let memory = memory.chain(self.code_memory.iter().map(|size| format!("--code-memory={size}")));

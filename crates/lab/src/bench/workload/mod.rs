@@ -152,6 +152,11 @@ impl Spaces {
         format!("{}-{space}", self.prefix)
     }
 
+    /// What comes before the number in each name.
+    pub fn prefix(&self) -> String {
+        format!("{}-", self.prefix)
+    }
+
     fn commit(&self, space: u32, Document { id, text }: &Document) -> Request {
         Request::in_space(Method::POST, &self.name(space), "commit")
             .body(format!(r#"{{"set":{{"{id}":{text}}}}}"#))

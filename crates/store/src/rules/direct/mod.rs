@@ -2,6 +2,7 @@
 //! the `triggers` that they fire. The `barrier` keeps those that skip triggers apart, and `gaps` are where it could not.
 //! `notes` tell whether a first value holds a change, and `merges` whether a change may be of several.
 
+mod ageing;
 pub(super) mod barrier;
 pub mod changes;
 mod commit;

@@ -59,7 +59,7 @@ macro_rules! state {
 
 parts! {
     Leader {
-        calls commits, deletion, expiry, followed, inbox, keys, lease, life, outbox, outcomes, posts,
+        calls ageing, commits, deletion, expiry, followed, inbox, keys, lease, life, outbox, outcomes, posts,
             programs, queue, quota, requests, restore, schedules, secrets, timers, triggers, usage, values,
             waves;
     }
@@ -238,6 +238,9 @@ parts! {
         calls expiry, inbox, keys, outbox, usage;
         header deletion_mut: Option<Deletion> = cold.life.deletion;
     }
+    Ageing {
+        calls inbox, keys, outbox, outcomes;
+    }
     Restore {
         calls commits, expiry, followed, keys, lease, life, posts, programs, queue, quota, secrets;
         header deletion_mut: Option<Deletion> = cold.life.deletion;
@@ -304,7 +307,7 @@ callees! {
     outcomes: Outcomes, failures: Failures, logs: Logs, outbox: Outbox, inbox: Inbox, timers: Timers,
     schedules: Schedules, requests: Requests, secrets: Secrets, commits: Commits, programs: Programs,
     changes: Changes, triggers: Triggers, followed: Followed, quota: Quota, usage: Usage,
-    expiry: Expiry, life: Life, deletion: Deletion, restore: Restore
+    expiry: Expiry, life: Life, deletion: Deletion, restore: Restore, ageing: Ageing
 }
 
 impl<'a, P> Edit<'a, P> {

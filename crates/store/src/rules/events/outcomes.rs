@@ -133,7 +133,7 @@ impl Edit<'_, part::Outcomes> {
         Ok(())
     }
 
-    pub(super) fn keep_outcome(&mut self, event: Event, outcome: Outcome, commit_seq: Seq) {
+    pub(in crate::rules) fn keep_outcome(&mut self, event: Event, outcome: Outcome, commit_seq: Seq) {
         if event.attempt > 1 {
             self.delete(&RECEIPTS, &event.id);
         }

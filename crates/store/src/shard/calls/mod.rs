@@ -164,6 +164,13 @@ impl Shard {
             Request::InjectFault(InjectedFault::Load { prefix, mode }) => {
                 self.run(call, |edit| edit.commits().inject_fault(prefix, mode).map(|()| Response::Done))
             }
+            Request::InjectFault(InjectedFault::Age(past)) => {
+                self.skip_to_age(past.age, call.context.now);
+                if past.events > 0 {
+                    self.revoke(call.context, call.space)?;
+                }
+                self.run(call, |edit| edit.ageing().invent(&past).map(|()| Response::Done))
+            }
             Request::InjectFault(InjectedFault::Evict) => {
                 self.revoke(call.context, call.space).map(|()| Some(Response::Done))
             }

@@ -1,5 +1,7 @@
 //! The clock by which a shard's keys and outcomes grow old.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use tidewell_model::storage::{ReadError, Scan, Table, View};
@@ -16,12 +18,14 @@ const LEAST_SAVES_PER_RETENTION: Millis = 64;
 
 /// One for each leadership. Its lanes share it, since any of them drops the expired rows of all.
 #[derive(Clone, Debug, Default)]
-pub struct AgeClock(Arc<OnceLock<AgeAt>>);
+pub struct AgeClock(Arc<Shared>);
 
-#[derive(Clone, Copy, Debug)]
-pub(in crate::shard) struct AgeAt {
-    age: Millis,
-    mono: Millis,
+#[derive(Debug, Default)]
+struct Shared {
+    /// An age, and the monotonic time at which it held.
+    start: OnceLock<(Millis, Millis)>,
+    /// By an injected fault.
+    skipped: AtomicU64,
 }
 
 impl AgeClock {
@@ -30,14 +34,18 @@ impl AgeClock {
     }
 
     /// The first lane to open the shard sets the clock, to the highest age that is stored.
-    pub(in crate::shard) fn start(&self, stored: Millis, mono: Millis) -> AgeAt {
-        *self.0.get_or_init(|| AgeAt { age: stored, mono })
+    pub(in crate::shard) fn start(&self, stored: Millis, mono: Millis) -> Self {
+        self.0.start.get_or_init(|| (stored, mono));
+        self.clone()
     }
-}
 
-impl AgeAt {
-    pub(in crate::shard) fn age_at(self, mono: Millis) -> Millis {
-        self.age + mono.saturating_sub(self.mono)
+    pub(in crate::shard) fn age_at(&self, mono: Millis) -> Millis {
+        self.unskipped_at(mono) + self.0.skipped.load(Relaxed)
+    }
+
+    fn unskipped_at(&self, mono: Millis) -> Millis {
+        let (age, since) = self.0.start.get().expect("a shard starts its clock as it opens");
+        age + mono.saturating_sub(*since)
     }
 }
 
@@ -61,6 +69,12 @@ pub(in crate::shard) fn saved(view: &dyn View, first: SpaceHash) -> Result<Optio
 impl Shard {
     pub(in crate::shard) fn age(&self, now: Now) -> Millis {
         self.standing.age_clock.age_at(now.mono)
+    }
+
+    /// It never goes back.
+    pub(in crate::shard) fn skip_to_age(&self, age: Millis, now: Now) {
+        let clock = &self.standing.age_clock;
+        clock.0.skipped.fetch_max(age.saturating_sub(clock.unskipped_at(now.mono)), Relaxed);
     }
 
     /// Goes with each change.

@@ -18,7 +18,7 @@ pub(super) struct Standing {
     beginnings: Beginnings,
     /// Where the shards will begin that are splitting off.
     split_points: BTreeSet<SpaceHash>,
-    age_clock: age::AgeAt,
+    age_clock: AgeClock,
     /// By the monotonic clock.
     saves_age_at: Millis,
     opened_at: Millis,
