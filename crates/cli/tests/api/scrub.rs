@@ -94,7 +94,7 @@ fn the_same_cold_document_goes_bad_on_every_disk_in_turn_and_is_not_lost() {
         assert_eq!(metric(&space, node, FOLDERS), folders + 1);
     }
     assert!((0..DOCS).all(|number| space.get(&format!("docs/docs/{number:03}")).text == value(number)));
-    assert!(small(&space).get("docs/4").text == json!(set[&4]).to_string());
+    assert!(small(&space).get("docs/4").text == format!("\"{}\"", set[&4]));
     space.cluster.check_health().unwrap();
 }
 
