@@ -9,6 +9,7 @@ mod arrivals;
 pub mod backups;
 pub mod delegation;
 mod elections;
+mod gathering;
 pub mod handover;
 mod health;
 pub mod lane;

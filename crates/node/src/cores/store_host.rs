@@ -25,6 +25,7 @@ use tidewell_store::{Action, AgeClock, Counters, HttpAnswer, Stats};
 use super::backups::{WithLog, concerns_log, notice_of};
 use super::delegation::{Held, Item, LaneReadings, Layer, News, Proposal, Report, Session};
 use super::elections::Elections;
+use super::gathering::Gathering;
 use super::lineage::{Lineage, Reign};
 use super::lobby::LONGEST_WAIT;
 use super::steering::Steering;
@@ -80,6 +81,7 @@ pub struct StoreHost<E: Engine> {
     /// They wait for the tick.
     proposals: Vec<Proposal>,
     tick: Tick,
+    gathering: Gathering,
     /// For each lane.
     news: Vec<Vec<Item>>,
     readings: Vec<LaneReadings>,
@@ -121,6 +123,7 @@ impl<E: Engine> StoreHost<E> {
             rollbacks_noticed: 0,
             proposals: Vec::new(),
             tick: Tick::default(),
+            gathering: Gathering::default(),
             news: std::iter::repeat_with(Vec::new).take(config.lanes).collect(),
             readings: vec![LaneReadings::default(); config.lanes],
             shown_writes: 0,
@@ -290,6 +293,7 @@ impl<E: Engine> StoreHost<E> {
         self.pass_on_succession();
         self.gather_news();
         self.work.messages.append(&mut self.steering.outgoing);
+        self.gathering.sort_out(self.node, self.now, self.tick.period, &mut self.work.messages);
         Ok(std::mem::take(&mut self.work))
     }
 
@@ -299,7 +303,14 @@ impl<E: Engine> StoreHost<E> {
             || self.delegated.values().any(|shard| shard.is_congested || shard.ends_at.is_some());
         let rest =
             if is_watchful { TICK } else { Duration::from_millis(self.replicas.quiet_for()).max(TICK) };
-        self.tick_due_at().map_or(rest, |due| rest.min(due.saturating_sub(now)))
+        let dues = [self.tick_due_at(), self.gathering.due_at()].into_iter().flatten();
+        dues.fold(rest, |rest, due| rest.min(due.saturating_sub(now)))
+    }
+
+    /// Follows a flush: for how long further proposals would only wait for the tick, and need not begin a batch.
+    pub fn rest(&self, now: Duration) -> Option<Duration> {
+        (!self.proposals.is_empty() && now < self.tick.next_at)
+            .then(|| self.patience(now).min(self.tick.next_at - now))
     }
 
     pub fn readings(&mut self) -> StoreReadings {

@@ -69,8 +69,12 @@ impl StoreInbox {
     }
 
     pub fn report(&self, reports: Vec<Report>) {
-        if !reports.is_empty() {
-            let urgency = Urgency::now_if(reports.iter().any(|it| !matches!(it, Report::Readings(..))));
+        let urgency = |report: &Report| match report {
+            Report::Readings(..) => Urgency::Later,
+            Report::Proposal(_) => Urgency::UnlessResting,
+            _ => Urgency::Now,
+        };
+        if let Some(urgency) = reports.iter().map(urgency).max() {
             self.mailbox.put_all(reports.into_iter().map(Input::Report), urgency);
         }
     }

@@ -171,9 +171,12 @@ impl Driver {
         time_slice::shorten();
         let (mut batch, mut readings_at, mut patience) = (Vec::new(), 0, TICK);
         let (mut vitals_at, mut delay) = (Duration::ZERO, Duration::ZERO);
-        let mut stalled_at = None;
+        let (mut stalled_at, mut rest) = (None, None);
         loop {
-            let overdue = self.inbox.mailbox.take(&mut batch, patience);
+            let overdue = match rest {
+                Some(rest) => self.inbox.mailbox.take_after_rest(&mut batch, patience.min(rest)),
+                None => self.inbox.mailbox.take(&mut batch, patience),
+            };
             let woke = self.clock.elapsed();
             self.host.set_time(woke, self.switchboard.parts().transport.period());
             self.host
@@ -183,7 +186,7 @@ impl Driver {
             self.host.replicas().ousted().map_or(Ok(()), Err)?;
             self.carry_out_work()?;
             let ended = self.clock.elapsed();
-            patience = self.host.patience(ended);
+            (patience, rest) = (self.host.patience(ended), self.host.rest(ended));
             delay = delay.max(overdue + ended - woke);
             if let Some(since) = stalled_at {
                 *self.inbox.time_stalled.lock() += ended - since;
