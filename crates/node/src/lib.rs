@@ -11,6 +11,7 @@
 mod allocator;
 mod allowance;
 mod backend;
+mod clients;
 mod clock;
 pub mod cores;
 mod crowding;

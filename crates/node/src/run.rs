@@ -16,10 +16,12 @@ use tidewell_replica::WriteError;
 use tidewell_replica::disk::{DataFolder, Disk, DiskLog, OpenError, is_lack_of_room};
 use tidewell_sandbox::Sandbox;
 use tokio::net::TcpSocket;
+use tokio::runtime::{Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::allowance::Allowance;
 use crate::backend::NodeBackend;
+use crate::clients::Clients;
 use crate::clock::Clock;
 use crate::cores::handover::Handover;
 use crate::cores::{leaders, store_host};
@@ -66,16 +68,17 @@ pub(crate) fn run_with(options: Options, secrets: Secrets, fakes: Option<Fakes>)
     abort_on_panic();
     keep_files_private();
     make_room_for_files().context("cannot raise the limit on open files")?;
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads((options.cores() / if options.role == Role::Both { 2 } else { 4 }).max(1))
-        .thread_name("sockets")
+    let (runtime, clients) =
+        Clients::start((options.cores() / if options.role == Role::Both { 2 } else { 4 }).max(1))?;
+    let links = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads((options.cores() / 4).max(1))
+        .thread_name("links")
         .on_thread_start(crate::time_slice::shorten)
-        .on_thread_park(tidewell_gateway::rest_after_refusals)
         .enable_all()
         .build()?;
     let data = options.data.clone().filter(|_| fakes.is_none());
-    let result = runtime.block_on(Node::new(options, secrets, fakes)?.serve());
-    runtime.shutdown_background();
+    let result = runtime.block_on(Node::new(options, secrets, fakes, links.handle().clone())?.serve(clients));
+    [runtime, links].into_iter().for_each(Runtime::shutdown_background);
     data.as_deref().into_iter().for_each(DiskLog::prepare_exit);
     match result {
         Err(error)
@@ -125,16 +128,27 @@ struct Node {
     clock: Clock,
     switchboard: Arc<Switchboard>,
     fakes: Option<Fakes>,
+    /// The threads that serve the connections to other nodes. No client's work holds them up.
+    links: Handle,
 }
 
 impl Node {
-    fn new(options: Options, secrets: Secrets, fakes: Option<Fakes>) -> anyhow::Result<Self> {
+    fn new(options: Options, secrets: Secrets, fakes: Option<Fakes>, links: Handle) -> anyhow::Result<Self> {
         let info = options.info()?;
         let switchboard = Switchboard::new(info.id());
-        Ok(Self { options, info, secrets, boot: rand::random(), clock: Clock::start(), switchboard, fakes })
+        Ok(Self {
+            options,
+            info,
+            secrets,
+            boot: rand::random(),
+            clock: Clock::start(),
+            switchboard,
+            fakes,
+            links,
+        })
     }
 
-    async fn serve(self) -> anyhow::Result<()> {
+    async fn serve(self, clients: Clients) -> anyhow::Result<()> {
         let (mut interrupt, mut terminate) =
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         let (options, switchboard) = (&self.options, &self.switchboard);
@@ -157,7 +171,6 @@ impl Node {
         let gateway = self.new_gateway(sandbox);
         let transport = self.start_transport(membership.badge().to_bytes(), switchboard.clone())?;
         let timekeeper = Timekeeper::new(self.info.clone(), self.clock, options.data.as_deref());
-        let sockets = tokio::runtime::Handle::current();
         let sender = switchboard.clone();
         let surveyor =
             Surveyor::new(self.info.id(), move |to, it| sender.send(to, Message::Traffic(it.into())));
@@ -168,16 +181,16 @@ impl Node {
             duty,
             timekeeper,
             surveyor,
-            sockets,
+            clients,
         });
 
         let serving = tokio::spawn(gateway.clone().serve(listener, self.max_connections()?, tls));
         let membership_task = tokio::spawn(membership_task.run(switchboard.clone(), self.clock));
-        tokio::spawn(keep_time(switchboard.clone()));
+        self.links.spawn(keep_time(switchboard.clone()));
         tokio::spawn(keep_history(switchboard.clone()));
         // A test waits for each commit in turn, so there is nothing to gather.
         if self.fakes.is_none() {
-            tokio::spawn(keep_pace(switchboard.clone(), self.clock, options.cores()));
+            self.links.spawn(keep_pace(switchboard.clone(), self.clock, options.cores()));
         }
         tracing::info!(name = %self.info.name, url = %self.info.url, "started");
         tokio::select! {
@@ -396,6 +409,7 @@ impl Node {
             badge,
             max_message_bytes: limits::MESSAGE_BYTES,
         };
+        let _runtime = self.links.enter();
         Transport::start(config, handler)
     }
 }

@@ -11,6 +11,7 @@ use tidewell_model::wire::{self, Label, Sealed};
 use tidewell_model::{ApiError, ErrorCode, Message, NodeId, Text};
 use tidewell_net::{Admission, Batch, Flow, Handler, Offer, PeerId, Timing, Transport};
 
+use crate::clients::Clients;
 use crate::cores::routing::{is_for_duty, route};
 use crate::lanes::inbox::Lanes;
 use crate::membership::inbox::Membership;
@@ -85,7 +86,7 @@ pub(crate) struct Parts {
     pub duty: Duty,
     pub timekeeper: Timekeeper,
     pub surveyor: Arc<Surveyor>,
-    pub sockets: tokio::runtime::Handle,
+    pub clients: Clients,
 }
 
 impl Parts {
@@ -182,14 +183,14 @@ impl Switchboard {
 
     /// Sends what a reader has made of a client's read, and drops `receipt` once that has left or has been rendered.
     pub fn send_with_receipt(&self, to: NodeId, message: Message, receipt: impl Send + 'static) {
-        let Parts { gateway, sockets, .. } = self.parts();
+        let Parts { gateway, clients, .. } = self.parts();
         if flow_of(&message) != Some(Flow::Clients) {
             self.send(to, message);
         } else if to != self.me {
             self.send_away(to, &message, Some(Box::new(receipt)));
         } else {
             let gateway = gateway.clone();
-            sockets.spawn(async move {
+            clients.answer(async move {
                 route(&gateway, to, message);
                 // The connection that was woken goes first.
                 tokio::task::yield_now().await;
@@ -238,7 +239,7 @@ impl Switchboard {
     /// Each thread is woken once, for all of its mail. `bytes` are what the mail holds together.
     /// False if one of them had no room.
     fn deliver(&self, from: NodeId, mail: impl Iterator<Item = Mail>, bytes: usize) -> bool {
-        let Some(Parts { gateway, membership, duty, timekeeper, surveyor, sockets, .. }) = self.parts.get()
+        let Some(Parts { gateway, membership, duty, timekeeper, surveyor, clients, .. }) = self.parts.get()
         else {
             return true;
         };
@@ -255,13 +256,15 @@ impl Switchboard {
                     for_lanes[lane].push(mail);
                 }
                 (_, Label::Replica | Label::Store) => for_store.push(mail),
+                (_, Label::Reply(FIRST_LANE..)) => replies.push(mail),
                 (_, Label::Probe) if duty.role.executes() => {
                     self.send(from, Message::Beat(duty.lanes.beat()))
                 }
                 _ => match mail.open(from) {
                     Some(Message::Time(message)) => timekeeper.receive(self, from, message),
-                    Some(Message::Reply { id, result }) if from == self.me => replies.push((id, result)),
-                    Some(Message::Traffic(it)) => drop(sockets.spawn(surveyor.clone().receive(from, *it))),
+                    Some(Message::Traffic(it)) => {
+                        drop(clients.runtime.spawn(surveyor.clone().receive(from, *it)))
+                    }
                     Some(Message::Beat(beat)) => duty.lanes.on_beat(from, beat),
                     Some(message) => {
                         route(gateway, from, message).into_iter().for_each(|it| membership.receive(from, it))
@@ -273,8 +276,11 @@ impl Switchboard {
         if !replies.is_empty() {
             // A connection that was woken for the first would write before the rest had come.
             let gateway = gateway.clone();
-            sockets.spawn(async move {
-                replies.into_iter().for_each(|(id, result)| gateway.on_reply(id, result))
+            clients.answer(async move {
+                replies
+                    .into_iter()
+                    .filter_map(|it| it.open(from))
+                    .for_each(|it| _ = route(&gateway, from, it))
             });
         }
         let mut has_room = true;

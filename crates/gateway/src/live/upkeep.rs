@@ -19,7 +19,8 @@ use super::writers::wake_for;
 use super::{PATIENCE, out_of_touch};
 use crate::Gateway;
 
-const RENEW_EVERY: Duration = Duration::from_secs(1);
+/// A node has a channel to each lane of each shard. All are renewed at the same moment, so that they share packets.
+const RENEW_EVERY: Millis = 1_000;
 const RENEW_PATIENCE: Millis = 3_000;
 /// How long writes wait for their derived values to follow by themselves, before a read asks for them.
 const SETTLING: Duration = Duration::from_millis(20);
@@ -48,7 +49,7 @@ pub async fn keep_up(gateway: &Gateway) {
 /// dead cannot leave its watchers waiting.
 async fn keep_channel(gateway: &Gateway, id: ChannelId) {
     loop {
-        sleep(RENEW_EVERY).await;
+        sleep(Duration::from_millis(RENEW_EVERY - gateway.backend.mono() % RENEW_EVERY)).await;
         let Some(space) = gateway.watches.0.lock().space_to_renew(id) else { return };
         let deadline = gateway.backend.now().mono + RENEW_PATIENCE;
         let position = match gateway.calls.call(Call::Space(space, Request::RenewChannel), deadline).await {

@@ -129,7 +129,8 @@ pub struct Layer {
 #[derive(Debug)]
 pub struct Held {
     pub actions: Vec<Action>,
-    pub layer: Option<Layer>,
+    /// With the time of the tick that took it.
+    pub layer: Option<(Layer, Duration)>,
 }
 
 impl From<Action> for Held {

@@ -367,6 +367,7 @@ impl<E: Engine> StoreHost<E> {
             delay: self.succession.health.delay(),
             is_wary: appetite != Appetite::Willing,
             is_disk_stuck: self.replicas.is_disk_stuck(),
+            commit_time: self.tick.commit_time,
             sync_wait: self.replicas.sync_wait(),
             copy_lags: self.replicas.copy_lags(),
             has_rejoined: self.steering.has_rejoined,
@@ -484,7 +485,7 @@ impl<E: Engine> StoreHost<E> {
             delay,
         });
         for Proposal { rows, claim, held, layer, is_last, .. } in std::mem::take(&mut self.proposals) {
-            let (group, held) = (layer.session.group, Held { actions: held, layer: Some(layer) });
+            let (group, held) = (layer.session.group, Held { actions: held, layer: Some((layer, self.now)) });
             // Once one of a session's proposals is refused, so are all later ones, which may rest on it.
             let Some(shard) = self.delegated.get_mut(&group).filter(|shard| shard.session == layer.session)
             else {
@@ -549,7 +550,8 @@ impl<E: Engine> StoreHost<E> {
     }
 
     fn release(&mut self, Held { actions, layer }: Held) {
-        if let Some(Layer { session, lane, number, is_awaited }) = layer {
+        if let Some((Layer { session, lane, number, is_awaited }, ticked_at)) = layer {
+            self.tick.on_commit(self.now - ticked_at);
             self.news[lane].push(Item::Applied { session, layer: number, is_awaited });
         }
         self.work.messages.reserve(actions.len());

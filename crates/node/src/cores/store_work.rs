@@ -1,6 +1,7 @@
 //! What a store process's core asks of its driver, and tells about itself.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tidewell_control::{Activity, OrderCounts};
 use tidewell_model::message::ReadJob;
@@ -74,6 +75,8 @@ pub struct StoreReadings {
     pub is_wary: bool,
     pub is_disk_stuck: bool,
     pub sync_wait: Millis,
+    /// How long the quicker ticks have lately taken to commit.
+    pub commit_time: Duration,
     pub copy_lags: BTreeMap<NodeId, Millis>,
     pub recovering: u64,
     pub leaderless: u64,

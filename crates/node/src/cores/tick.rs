@@ -20,6 +20,8 @@ pub(super) struct Tick {
     pub least_period: Duration,
     /// When the lanes next seal what they have written.
     pub next_at: Duration,
+    /// An average that falls faster than it rises, so it tells the distance and the disk rather than a stall.
+    pub commit_time: Duration,
 }
 
 impl Tick {
@@ -31,6 +33,11 @@ impl Tick {
     /// Once all commits are late, as on a saturated machine, fewer ticks shorten the queue by more than they add to the wait.
     pub fn follow_lag(&mut self, lag: Duration) {
         self.least_period = (lag / TICKS_PER_LAG).min(LONGEST_BEHIND);
+    }
+
+    pub fn on_commit(&mut self, took: Duration) {
+        let inertia = if took < self.commit_time { 32 } else { 128 };
+        self.commit_time = ((inertia - 1) * self.commit_time + took.min(LONGEST)) / inertia;
     }
 
     pub fn fire(&mut self, now: Duration) {
@@ -99,6 +106,8 @@ const LONGEST: Duration = Duration::from_millis(10);
 /// also has a floor, which rises between these numbers of busy cores. A client that waits for each answer needs fewer.
 const FLOOR_RISES: Range<f32> = 0.5..1.5;
 const HIGHEST_FLOOR: Duration = Duration::from_micros(4_500);
+/// Or so many commits' time, up to [`LONGEST`]. Where the network makes events wait anyway, shorter ticks gain them little and cost most.
+const COMMITS_PER_TICK: u32 = 3;
 /// Longer rounds run in warmer caches, which saves up to a quarter of all CPU time. That is worth the wait once these shares
 /// of the cores are busy, whoever uses them, and the node itself keeps this many busy. See `journal/pages-and-lanes.md`.
 const CROWDED_SHARES: Range<f32> = 0.45..0.75;
@@ -118,6 +127,7 @@ pub struct Spent {
 pub struct Period {
     /// The share of the node's cores that all processes together keep busy.
     pub crowding: f32,
+    pub commit_time: Duration,
     cores: u32,
     period: Duration,
     /// When the window began, and what had been spent by then.
@@ -126,7 +136,13 @@ pub struct Period {
 
 impl Period {
     pub fn new(cores: usize) -> Self {
-        Self { crowding: 0.0, cores: cores as u32, period: Duration::ZERO, last: Default::default() }
+        Self {
+            crowding: 0.0,
+            commit_time: Duration::ZERO,
+            cores: cores as u32,
+            period: Duration::ZERO,
+            last: Default::default(),
+        }
     }
 
     pub fn at(&mut self, now: Duration, spent: Spent) -> Duration {
@@ -143,7 +159,9 @@ impl Period {
             let period = self.period.max(SHORTEST).mul_f32(excess.sqrt().min(2.0)).min(LONGEST);
             let busy_cores = on_the_rest.div_duration_f32(now - then);
             let crowded = rise(self.crowding, CROWDED_SHARES) * rise(busy_cores, CROWDED_CORES);
-            let floor = HIGHEST_FLOOR.mul_f32(rise(busy_cores, FLOOR_RISES));
+            let floor = (COMMITS_PER_TICK * self.commit_time)
+                .clamp(HIGHEST_FLOOR, LONGEST)
+                .mul_f32(rise(busy_cores, FLOOR_RISES));
             let period = period.max(floor).max(CROWDED_FLOOR.mul_f32(crowded));
             self.period = if period < SHORTEST { Duration::ZERO } else { period };
         }
@@ -195,6 +213,23 @@ mod tests {
         };
         assert_eq!([0.25, 0.6, 0.9].map(|crowding| millis(3.0, crowding)), [4.5, 7.5, 15.0]);
         assert_eq!(millis(0.3, 1.0), 0.0);
+    }
+
+    #[test]
+    fn a_busy_node_gathers_for_longer_where_commits_are_slow_and_a_stall_hardly_counts() {
+        let millis = |busy_cores: f32, commits: [u64; 8]| {
+            let mut tick = Tick::default();
+            commits.iter().cycle().take(4_000).for_each(|&it| tick.on_commit(Duration::from_millis(it)));
+            let spent = Spent { on_ticks: Duration::ZERO, in_all: WINDOW.mul_f32(busy_cores) };
+            (Period { commit_time: tick.commit_time, ..Period::new(4) }.at(WINDOW, spent).as_secs_f32() * 2e3)
+                .round()
+                / 2.0
+        };
+        assert_eq!(
+            [[1, 1, 1, 900, 1, 1, 1, 1], [3; 8], [50; 8]].map(|commits| millis(2.0, commits)),
+            [4.5, 9.0, 10.0]
+        );
+        assert_eq!(millis(0.3, [50; 8]), 0.0);
     }
 
     #[test]

@@ -101,6 +101,10 @@ impl StoreInbox {
         *self.time_in_syncs.lock()
     }
 
+    pub fn commit_time(&self) -> Duration {
+        self.readings.lock().as_ref().map_or(Duration::ZERO, |(_, readings)| readings.commit_time)
+    }
+
     pub fn readings(&self) -> StoreReadings {
         self.readings.lock().as_ref().map(|(_, readings)| readings.clone()).unwrap_or_default()
     }
