@@ -42,7 +42,8 @@ What else told sessions apart by their leadership:
 - **Backups** compare a part's range too, and both halves have new ranges. That is why a handover that times out still starts cold, although it meets both conditions: a cut would take a new hold for the old one.
 - **Layers** are numbered afresh in each session. All of the old session's are reported as applied before the lower half begins, and each space's note of its committed seq is reset.
 - **Requests** to other servers get 3 s to end before the split, as before. An attempt that is still under way is passed on by its key, and waits as after a takeover.
-- **Watches** start again with a read, as before. Their channels belong to one shard.
+- **Watches** belong to one shard's channel. From version 6 on, each half takes its spaces' targets into a new channel, and first tells each node the old channel's last number.
+  A node that has had every push moves its topics over without a read. If a half starts cold, nothing tells its nodes until their next renewal, up to a second later.
 - Turns, paced commits and unacknowledged effects are forgotten. Waves are checked all the same, and marks absorb what is sent again.
 
 ## The simulator

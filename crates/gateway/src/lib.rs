@@ -38,7 +38,7 @@ use tidewell_model::request::{Refusal, Response};
 use tidewell_model::routing::Route;
 use tidewell_model::subscription::Results;
 use tidewell_model::traffic::Tally;
-use tidewell_model::watch::Push;
+use tidewell_model::watch::{Continuation, Push};
 use tidewell_model::{BootId, NodeId};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
@@ -160,6 +160,10 @@ impl Gateway {
 
     pub fn on_push(&self, from: NodeId, push: Push) {
         self.watches.tell(live::News::Push(from, push));
+    }
+
+    pub fn on_continuation(&self, from: NodeId, continuation: Continuation) {
+        self.watches.tell(live::News::Continuation(from, continuation));
     }
 
     pub fn on_results(&self, results: Results) {

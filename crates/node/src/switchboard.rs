@@ -111,7 +111,7 @@ fn flow_of(message: &Message) -> Option<Flow> {
         Message::Call { id, .. } | Message::Query { id, .. } | Message::Reply { id, .. } => {
             Some(if id.lane >= FIRST_LANE { Flow::Clients } else { Flow::Work })
         }
-        Message::Push(_) | Message::Results(_) => Some(Flow::Clients),
+        Message::Push(_) | Message::Results(_) | Message::Continuation(_) => Some(Flow::Clients),
         Message::Replica(body) if body.len() <= RAFTS_OWN_BYTES => None,
         Message::Feed(_) | Message::Replica(_) => Some(Flow::Work),
         _ => None,

@@ -68,6 +68,8 @@ pub(crate) struct Context<T> {
     pub version: Version,
     pub clocks: Clocks,
     pub referees: Referees,
+    /// See [`Replicas::set_wants_echoes`](crate::Replicas::set_wants_echoes).
+    pub wants_echoes: bool,
     pub rng: ChaCha8Rng,
     pub peers: Peers,
     pub log: LogQueue,
@@ -129,6 +131,7 @@ impl<T> Context<T> {
             version: FIRST,
             clocks: Clocks::default(),
             referees: Referees::default(),
+            wants_echoes: true,
             rng: ChaCha8Rng::seed_from_u64(config.seed ^ config.boot.rotate_left(32)),
             peers: Peers::new(Start { number: 0, boot: config.boot }),
             log: LogQueue::new(Stamper::new(config.marker.clone(), config.boot)),

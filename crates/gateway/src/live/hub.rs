@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::task::Waker;
 
-use tidewell_model::watch::{ChannelId, Position, Push, Target, TargetMap};
+use tidewell_model::watch::{ChannelId, Continuation, Position, Push, Target, TargetMap};
 use tidewell_model::{ApiError, DocId, ErrorCode, HashMap, Name, NodeId, Seq, Tenant, mark};
 use tokio::sync::Notify;
 
@@ -313,6 +313,26 @@ impl Hub {
         }
     }
 
+    /// The topics go on without a read, unless they may have missed a push of either channel.
+    pub fn on_continuation(
+        &mut self,
+        from: NodeId,
+        &Continuation { old, pushed, new, range }: &Continuation,
+    ) {
+        let is_new_untouched = self.channels.get(&new).is_none_or(|channel| channel.received == 0);
+        let Some(channel) = self.channels.get_mut(&old) else { return };
+        if channel.received != pushed || !is_new_untouched {
+            mark!("a push is missing at a split");
+            return self.break_channel(old);
+        }
+        mark!("watches go on through a split");
+        let is_moved = |id: &TopicId| range.contains(self.slots[id].errand.space.space_hash());
+        for id in Vec::from_iter(channel.topics.extract_if(.., is_moved)) {
+            self.attach(id, &Position { channel: new, pushed: 0, stale: Vec::new() });
+            self.channel(new, 0).leader = Some(from);
+        }
+    }
+
     pub fn on_unreachable(&mut self, node: NodeId) {
         let broken = self.channels.iter().filter(|(_, channel)| channel.leader == Some(node));
         broken.map(|(id, _)| *id).collect::<Vec<_>>().into_iter().for_each(|id| self.break_channel(id));
@@ -388,6 +408,30 @@ mod tests {
         let (plain, ids) = (outlasting(&[], &["d/"]), Vec::from_iter((0..6).map(|it| format!("d/a/{it}"))));
         assert!((1..20).contains(&plain), "{plain}");
         assert_eq!([&[][..], &ids].map(|ids| outlasting(ids, &["d", "d/", "d/a/"])), [plain; 2]);
+    }
+
+    #[test]
+    fn a_topic_follows_its_half_of_a_split_only_if_no_push_is_missing() {
+        let spaces = ["a", "b"].map(|it| Name::new(it).unwrap());
+        let channels_after = |pushed: u64, is_overtaken: bool| {
+            let mut hub = Hub::default();
+            let topics = spaces.each_ref().map(|space| {
+                let (id, reader) = hub.join(space, (None, [Target::Prefix("d/".into())].into())).unwrap();
+                hub.attach(id, &Position { channel: 1, pushed: 5, stale: Vec::new() });
+                hub.slot(id).topic.on_read(1, BTreeMap::new(), reader);
+                id
+            });
+            let (space, hash) = (spaces[0].clone(), spaces[0].space_hash());
+            if is_overtaken {
+                let push = Push { channel: 2, number: 1, space, seq: 2, docs: Vec::new(), settled: true };
+                hub.on_push(NodeId(1), &push, Vec::new());
+            }
+            let range = tidewell_model::storage::HashRange { first: hash, last: hash };
+            hub.on_continuation(NodeId(1), &Continuation { old: 1, pushed, new: 2, range });
+            topics.map(|id| hub.slots[&id].channel.filter(|_| !hub.slots[&id].topic.needs_read()))
+        };
+        assert_eq!(channels_after(5, false), [Some(2), Some(1)]);
+        assert_eq!([channels_after(6, false), channels_after(5, true)], [[None; 2]; 2]);
     }
 
     #[test]

@@ -6,7 +6,7 @@ use tidewell_model::NodeId;
 use tidewell_model::message::CallId;
 use tidewell_model::request::Response;
 use tidewell_model::subscription::Results;
-use tidewell_model::watch::Push;
+use tidewell_model::watch::{Continuation, Push};
 
 /// Beyond this, news is dropped, as the network might have dropped it. Its watches then start over.
 const MAX_BYTES: usize = 32 << 20;
@@ -14,6 +14,7 @@ const NEWS_BYTES: usize = 256;
 
 pub enum News {
     Push(NodeId, Push),
+    Continuation(NodeId, Continuation),
     Results(Results),
     /// An answer that says how much has been pushed, and so must not overtake that.
     Tally(CallId, Box<Response>),
@@ -28,7 +29,7 @@ impl News {
                 (1 + push.docs.len()) * NEWS_BYTES + values.map(|value| value.byte_len()).sum::<usize>()
             }
             Self::Results(results) => NEWS_BYTES + results.bytes as usize,
-            Self::Tally(..) | Self::Unreachable(_) => NEWS_BYTES,
+            Self::Continuation(..) | Self::Tally(..) | Self::Unreachable(_) => NEWS_BYTES,
         }
     }
 }

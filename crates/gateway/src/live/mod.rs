@@ -111,6 +111,7 @@ impl Watches {
                 writers::wake_for(push.space.space_hash());
                 self.0.lock().on_push(from, &push, docs);
             }
+            News::Continuation(from, it) => self.0.lock().on_continuation(from, &it),
             News::Results(results) => {
                 writers::wake_for(results.subscription.number);
                 self.queries().lock().on_results(results);

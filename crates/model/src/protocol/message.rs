@@ -14,7 +14,7 @@ use crate::roster::Filter;
 use crate::subscription::{Order, Results};
 use crate::succession::SuccessionMessage;
 use crate::traffic::TrafficMessage;
-use crate::watch::Push;
+use crate::watch::{Continuation, Push};
 use crate::{BootId, Epoch, Millis, Name, NodeId, Seq, SpaceHash, Tenant, UnixMs};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,6 +102,8 @@ pub enum Message {
     Time(TimeMessage),
     Backup(Box<BackupNotice>),
     Traffic(Box<TrafficMessage>),
+    /// Like a push, from version 6 on.
+    Continuation(Box<Continuation>),
 }
 
 /// For which of a name's tenants a call is made. Any other refuses it.

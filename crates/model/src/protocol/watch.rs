@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::load::Versioned;
+use crate::storage::HashRange;
 use crate::wave::is_under;
 use crate::{DocId, HashMap, Name, Seq, Text};
 
@@ -47,6 +48,16 @@ pub struct Push {
     /// The stored derived values match the documents at this seq. If they do not, another push
     /// follows when they do, with or without writes.
     pub settled: bool,
+}
+
+/// From a half of a split that has missed none of the whole's writes: its spaces' pushes go on in a new channel.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Continuation {
+    pub old: ChannelId,
+    /// The last number of that one.
+    pub pushed: u64,
+    pub new: ChannelId,
+    pub range: HashRange,
 }
 
 /// Where a channel stands. Every commit acknowledged before it was asked for has been pushed.

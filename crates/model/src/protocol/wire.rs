@@ -80,7 +80,7 @@ impl Label {
             }
             Message::Reply { id, .. } => Self::Reply(id.lane),
             Message::Probe => Self::Probe,
-            Message::Push(_) | Message::Results(_) => Self::Push,
+            Message::Push(_) | Message::Results(_) | Message::Continuation(_) => Self::Push,
             Message::Cluster(ClusterMessage::ToMember(_)) | Message::Time(_) | Message::Traffic(_) => {
                 Self::Member
             }

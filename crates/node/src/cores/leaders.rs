@@ -198,6 +198,7 @@ impl<S: View> Leaders<S> {
                 Item::Split(session, at) => {
                     for led in self.led.values_mut().filter(|led| led.session == session) {
                         led.run(&mut self.around, |rules, context| rules.save_age(context, at));
+                        led.rules.expect_split();
                     }
                 }
                 Item::Route(route) => {
@@ -250,9 +251,10 @@ impl<S: View> Leaders<S> {
         match Shard::open(self.config, session.leadership, &age_clock, route.range, applied, self.around.now)
         {
             Ok(mut rules) => {
-                self.heirlooms.iter_mut().for_each(|(_, heirloom)| rules.inherit(heirloom));
+                let held = self.heirlooms.iter_mut().flat_map(|(_, it)| rules.inherit(it)).collect();
                 self.around.admission.on_new_shard();
                 let mut led = LedShard::new(session, rules, route);
+                led.out.held = held;
                 led.raise_version(&mut self.around, self.cluster_version);
                 led.run(&mut self.around, Shard::end_inherited_leases);
                 let earlier = self.led.insert(led.route.range.first, led);

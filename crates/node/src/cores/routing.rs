@@ -17,6 +17,7 @@ pub fn route(gateway: &Gateway, from: NodeId, message: Message) -> Option<Bytes>
     match message {
         Message::Reply { id, result } => gateway.on_reply(id, result),
         Message::Push(push) => gateway.on_push(from, push),
+        Message::Continuation(it) => gateway.on_continuation(from, *it),
         Message::Results(results) => gateway.on_results(*results),
         Message::Cluster(ClusterMessage::ToMember(bytes)) => return Some(bytes),
         _ => {}

@@ -147,6 +147,13 @@ impl<E: Engine> StoreHost<E> {
     /// Starts a batch, with the time since the start of the process and the period of the node's tick.
     pub fn set_time(&mut self, now: Duration, period: Duration) {
         (self.now, self.tick.period) = (now, period.max(self.tick.least_period));
+        self.replicas.set_wants_echoes(self.tick.minds_a_sync());
+    }
+
+    /// The log's batch `token`, and all before it, are on the disk.
+    pub fn on_synced(&mut self, token: u64, took: Duration) {
+        self.tick.on_sync(took);
+        self.replicas.log_synced(token);
     }
 
     fn millis(&self) -> Millis {

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 /// The share of a period for which a tick waits for lanes that are in the middle of a run.
 const GRACE: u32 = 8;
+const SYNCS_PER_TICK: u32 = 8;
 const TICKS_PER_LAG: u32 = 8;
 const LONGEST_BEHIND: Duration = Duration::from_millis(100);
 
@@ -22,6 +23,8 @@ pub(super) struct Tick {
     pub next_at: Duration,
     /// An average that falls faster than it rises, so it tells the distance and the disk rather than a stall.
     pub commit_time: Duration,
+    /// Likewise.
+    sync_time: Duration,
 }
 
 impl Tick {
@@ -36,13 +39,26 @@ impl Tick {
     }
 
     pub fn on_commit(&mut self, took: Duration) {
-        let inertia = if took < self.commit_time { 32 } else { 128 };
-        self.commit_time = ((inertia - 1) * self.commit_time + took.min(LONGEST)) / inertia;
+        self.commit_time = low_average(self.commit_time, took);
+    }
+
+    pub fn on_sync(&mut self, took: Duration) {
+        self.sync_time = low_average(self.sync_time, took);
+    }
+
+    /// Whether one more sync in a row would add noticeably to the wait for the tick.
+    pub fn minds_a_sync(&self) -> bool {
+        SYNCS_PER_TICK * self.sync_time >= self.period
     }
 
     pub fn fire(&mut self, now: Duration) {
         self.next_at = self.next_at.max(now.saturating_sub(self.period / GRACE)) + self.period;
     }
+}
+
+fn low_average(average: Duration, sample: Duration) -> Duration {
+    let inertia = if sample < average { 32 } else { 128 };
+    ((inertia - 1) * average + sample.min(LONGEST)) / inertia
 }
 
 /// A lane's side of the tick. Waking a thread costs more than an event does, so a lane rests while its inputs gather. It then

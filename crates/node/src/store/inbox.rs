@@ -27,7 +27,7 @@ pub(super) enum Input {
     Map(Arc<MapChange>),
     Absent(NodeId),
     Clogged(NodeId),
-    LogSynced(u64),
+    LogSynced(u64, Duration),
     EngineFlushed,
     ChunkRead(ChunkRead),
     WriteFailed(WriteError),

@@ -128,8 +128,9 @@ fn write_log(log: &DiskLog, queue: &Mailbox<LogBatch>, inbox: &StoreInbox) -> Re
         let Some(last) = batches.last() else { continue };
         let began = Instant::now();
         log.write(&batches)?;
-        inbox.syncs.observe(began.elapsed());
-        inbox.mailbox.put(Input::LogSynced(last.token));
+        let took = began.elapsed();
+        inbox.syncs.observe(took);
+        inbox.mailbox.put(Input::LogSynced(last.token, took));
         let bytes: usize = batches.drain(..).map(|batch| batch.bytes()).sum();
         let before = std::mem::replace(&mut cpu_time, thread_cpu_time());
         // A byte takes about a nanosecond.
@@ -266,7 +267,7 @@ impl Driver {
             }
             Input::Clogged(node) => self.host.replicas().on_clogged(node),
             Input::Absent(node) => self.host.replicas().on_absent(node),
-            Input::LogSynced(token) => self.host.replicas().log_synced(token),
+            Input::LogSynced(token, took) => self.host.on_synced(token, took),
             Input::EngineFlushed => {
                 self.host.replicas().engine_mut().retire_buffers()?;
                 self.host.replicas().engine_flushed()

@@ -65,7 +65,7 @@ impl<T> Group<T> {
         let mut due = if is_periodic { AT_ONCE } else { self.due_at(context, to) };
         if let RaftMessage::Append(append) = &mut message {
             (append.check, append.is_spare) =
-                (self.check_of(context, append, due == AT_ONCE), due == IN_COMPANY);
+                (self.check_of(context, append, due == AT_ONCE && context.wants_echoes), due == IN_COMPANY);
             if append.check.is_some_and(|check| check.awaits_word) {
                 due = AT_ONCE;
             }

@@ -254,6 +254,12 @@ impl<E: Engine, T> Replicas<E, T> {
         self.context.pace.delay = delay;
     }
 
+    /// A follower's echo lets a leader sync an entry while the follower does. Without it the leader syncs after the
+    /// follower's answer, which takes longer but spares a third of a commit's messages.
+    pub fn set_wants_echoes(&mut self, wants_echoes: bool) {
+        self.context.wants_echoes = wants_echoes;
+    }
+
     /// Tells the other stores.
     pub fn announce(&mut self, intent: Intent) {
         self.context.peers.own_condition().intent = intent;

@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_model::load::Versioned;
-use tidewell_model::watch::{ChannelId, Position, Push, Target, TargetMap};
+use tidewell_model::storage::HashRange;
+use tidewell_model::watch::{ChannelId, Continuation, Position, Push, Target, TargetMap};
 use tidewell_model::{BootId, DocId, ErrorCode, HashMap, Message, Millis, Name, NodeId};
 
 use crate::Action;
@@ -53,6 +54,8 @@ pub struct Channels {
     homeless: BTreeSet<Name>,
     bytes: usize,
     next_sweep: Millis,
+    /// The shard is being split, and its halves may take them over.
+    pub may_go_on: bool,
 }
 
 fn subscriber(asker: Asker) -> Subscriber {
@@ -82,6 +85,7 @@ impl Channels {
             homeless: BTreeSet::new(),
             bytes: 0,
             next_sweep: 0,
+            may_go_on: false,
         }
     }
 
@@ -201,12 +205,37 @@ impl Channels {
     }
 
     /// Each tells of nothing, but skips a number. So its node starts again at once, and not at its next renewal.
-    pub fn last_pushes(self) -> impl Iterator<Item = (NodeId, Message)> {
-        self.open.into_iter().filter_map(|((node, _), channel)| {
+    /// No channel is left afterwards, unless they may go on.
+    pub fn last_pushes(&mut self) -> impl Iterator<Item = (NodeId, Message)> {
+        let ended = if self.may_go_on { BTreeMap::new() } else { std::mem::take(&mut self.open) };
+        ended.into_iter().filter_map(|((node, _), channel)| {
             let (space, number) = (channel.targets.into_keys().next()?, channel.pushed + 2);
             let push = Push { channel: channel.id, number, space, seq: 0, docs: Vec::new(), settled: false };
             Some((node, Message::Push(push)))
         })
+    }
+
+    /// For a half of a split, before its first push. Gives what must be held ahead of that.
+    pub fn take_from(&mut self, whole: &mut Self, range: HashRange) -> Vec<Action> {
+        let (is_own, mut notices) = (|space: &Name| range.contains(space.space_hash()), Vec::new());
+        for (&subscriber, old) in &mut whole.open {
+            let targets = BTreeMap::from_iter(old.targets.extract_if(.., |space, _| is_own(space)));
+            if targets.is_empty() {
+                continue;
+            }
+            for space in targets.keys() {
+                let Some((space, watched)) = whole.spaces.remove_entry(space) else { continue };
+                self.stale.extend(whole.stale.remove_entry(&space));
+                self.homeless.extend(whole.homeless.take(&space));
+                self.bytes += watched.bytes;
+                self.spaces.insert(space, watched);
+            }
+            self.last_id = self.last_id.wrapping_add(1);
+            self.open.insert(subscriber, Channel { id: self.last_id, pushed: 0, targets, ..*old });
+            let continuation = Continuation { old: old.id, pushed: old.pushed, new: self.last_id, range };
+            notices.push(Action::Send(subscriber.0, Message::Continuation(continuation.into())));
+        }
+        notices
     }
 
     pub fn close_lapsed(&mut self, now: Millis) {

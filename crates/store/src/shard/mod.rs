@@ -182,13 +182,13 @@ impl Shard {
     }
 
     /// Returns what to send, at once, to those who were still waiting.
-    pub fn close(self) -> (Vec<(NodeId, Message)>, Heirloom) {
+    pub fn close(mut self) -> (Vec<(NodeId, Message)>, Heirloom) {
         let queued = self.waiting.into_askers().map(|asker| (asker, Refusal::Elsewhere(None)));
         let waiting = self.waiters.into_askers().map(|asker| (asker, Refusal::Unsure));
         let reply = |(Asker { node, id }, refusal)| (node, Message::Reply { id, result: Err(refusal) });
 
         let messages = queued.chain(waiting).map(reply).chain(self.channels.last_pushes()).collect();
-        (messages, self.spaces.into_heirloom(self.leadership, self.outbound.attempts()))
+        (messages, self.spaces.into_heirloom(self.leadership, self.outbound.attempts(), self.channels))
     }
 
     /// Panics unless what it keeps in memory agrees with `view`, which has its pending writes.

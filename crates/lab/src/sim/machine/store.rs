@@ -34,7 +34,7 @@ const READINGS_INTERVAL: Millis = 200;
 pub const RETENTION: Millis = 24 * 3_600_000;
 
 enum Operation {
-    SyncLog(u64),
+    SyncLog(u64, Duration),
     /// Makes durable what was written meanwhile too, unless the engine did its work at the start.
     FlushEngine {
         is_done: bool,
@@ -115,12 +115,12 @@ impl SimStore {
 
     fn finish(&mut self, work: Operation) -> Result<(), WriteError> {
         match work {
-            Operation::SyncLog(_) if self.port.conditions().log_is_full => {
+            Operation::SyncLog(..) if self.port.conditions().log_is_full => {
                 return Err(WriteError("injected".into()));
             }
-            Operation::SyncLog(token) => {
+            Operation::SyncLog(token, took) => {
                 self.disk.log.sync(token);
-                self.host.replicas().log_synced(token);
+                self.host.on_synced(token, took);
             }
             Operation::FlushEngine { is_done } => {
                 if !is_done {
@@ -164,7 +164,9 @@ impl SimStore {
             if let Some(hosts) = &mut world.network().hosts {
                 self.last_sync_at = self.last_sync_at.max(hosts.sync(world.elapsed(), self.port.me));
             }
-            self.begin(self.last_sync_at, Operation::SyncLog(batch.token));
+            // The first millisecond is only the grain of the clock.
+            let took = Duration::from_millis(self.last_sync_at.saturating_sub(world.elapsed() + 1));
+            self.begin(self.last_sync_at, Operation::SyncLog(batch.token, took));
             self.disk.log.write(batch);
             self.spent += world.knobs.sync_cost;
         }

@@ -4,11 +4,14 @@
 //! A half gets the same leadership only in that case. See `journal/splits.md`.
 
 use tidewell_model::Leadership;
+use tidewell_model::version::SIXTH;
 
 use super::Spaces;
 use super::residents::Residents;
+use crate::Action;
 use crate::known_keys::KnownKeys;
 use crate::shard::Shard;
+use crate::shard::channels::Channels;
 use crate::shard::outbound::Attempts;
 
 #[derive(Debug)]
@@ -17,6 +20,7 @@ pub struct Heirloom {
     residents: Residents,
     known_keys: KnownKeys,
     attempts: Attempts,
+    channels: Channels,
 }
 
 impl Heirloom {
@@ -27,21 +31,27 @@ impl Heirloom {
 }
 
 impl Spaces {
-    pub fn into_heirloom(self, leadership: Leadership, attempts: Attempts) -> Heirloom {
-        Heirloom { leadership, residents: self.residents, known_keys: self.known_keys, attempts }
+    pub fn into_heirloom(self, leadership: Leadership, attempts: Attempts, channels: Channels) -> Heirloom {
+        Heirloom { leadership, residents: self.residents, known_keys: self.known_keys, attempts, channels }
     }
 }
 
 impl Shard {
-    /// Must come before its first edit. Takes nothing from another leadership.
-    pub fn inherit(&mut self, heirloom: &mut Heirloom) {
-        if heirloom.leadership == self.leadership {
-            self.spaces.residents.take_from(&mut heirloom.residents, self.range);
-            self.spaces.known_keys.take_from(&mut heirloom.known_keys, self.range);
-            let attempts =
-                heirloom.attempts.extract_if(.., |space, _| self.range.contains(space.space_hash()));
-            self.outbound.interrupted.extend(attempts);
-            self.set_cache_bytes(self.config.cache_bytes);
+    /// Its watches are to outlast the session. If a half does not inherit them, their nodes notice at the next renewal.
+    pub fn expect_split(&mut self) {
+        self.channels.may_go_on = self.version >= SIXTH;
+    }
+
+    /// Must come before its first edit. Takes nothing from another leadership. Gives what is to be [held](crate::Output::held).
+    pub fn inherit(&mut self, heirloom: &mut Heirloom) -> Vec<Action> {
+        if heirloom.leadership != self.leadership {
+            return Vec::new();
         }
+        self.spaces.residents.take_from(&mut heirloom.residents, self.range);
+        self.spaces.known_keys.take_from(&mut heirloom.known_keys, self.range);
+        let attempts = heirloom.attempts.extract_if(.., |space, _| self.range.contains(space.space_hash()));
+        self.outbound.interrupted.extend(attempts);
+        self.set_cache_bytes(self.config.cache_bytes);
+        self.channels.take_from(&mut heirloom.channels, self.range)
     }
 }
