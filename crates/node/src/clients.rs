@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex};
 use tokio::runtime::{Builder, Handle, Runtime};
 
-const RESTS_PER_TICK: u32 = 4;
+const RESTS_PER_TICK: u32 = 8;
 const LONGEST_REST: Duration = Duration::from_millis(2);
 
 #[derive(Clone)]

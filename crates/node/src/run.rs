@@ -68,10 +68,10 @@ pub(crate) fn run_with(options: Options, secrets: Secrets, fakes: Option<Fakes>)
     abort_on_panic();
     keep_files_private();
     make_room_for_files().context("cannot raise the limit on open files")?;
-    let (runtime, clients) =
-        Clients::start((options.cores() / if options.role == Role::Both { 2 } else { 4 }).max(1))?;
+    // A thread that finds work wakes another of its kind to look for more, so there are no more than a busy node needs.
+    let (runtime, clients) = Clients::start((options.cores() / 3).max(1))?;
     let links = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads((options.cores() / 4).max(1))
+        .worker_threads((options.cores() / 6).max(1))
         .thread_name("links")
         .on_thread_start(crate::time_slice::shorten)
         .enable_all()
