@@ -7,6 +7,7 @@
 
 mod arrivals;
 pub mod backups;
+mod commits;
 pub mod delegation;
 mod elections;
 mod gathering;

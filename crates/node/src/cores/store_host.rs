@@ -23,6 +23,7 @@ use tidewell_replica::{AppliedLog, Engine, Event, GroupStatus, Log, Reluctance, 
 use tidewell_store::{Action, AgeClock, Counters, HttpAnswer, Stats};
 
 use super::backups::{WithLog, concerns_log, notice_of};
+use super::commits::Commits;
 use super::delegation::{Held, Item, LaneReadings, Layer, News, Proposal, Report, Session};
 use super::elections::Elections;
 use super::gathering::Gathering;
@@ -81,6 +82,7 @@ pub struct StoreHost<E: Engine> {
     /// They wait for the tick.
     proposals: Vec<Proposal>,
     tick: Tick,
+    commits: Commits,
     gathering: Gathering,
     /// For each lane.
     news: Vec<Vec<Item>>,
@@ -123,6 +125,7 @@ impl<E: Engine> StoreHost<E> {
             rollbacks_noticed: 0,
             proposals: Vec::new(),
             tick: Tick::default(),
+            commits: Commits::default(),
             gathering: Gathering::default(),
             news: std::iter::repeat_with(Vec::new).take(config.lanes).collect(),
             readings: vec![LaneReadings::default(); config.lanes],
@@ -147,12 +150,12 @@ impl<E: Engine> StoreHost<E> {
     /// Starts a batch, with the time since the start of the process and the period of the node's tick.
     pub fn set_time(&mut self, now: Duration, period: Duration) {
         (self.now, self.tick.period) = (now, period.max(self.tick.least_period));
-        self.replicas.set_wants_echoes(self.tick.minds_a_sync());
+        self.replicas.set_wants_echoes(self.commits.minds_a_sync(self.tick.period));
     }
 
     /// The log's batch `token`, and all before it, are on the disk.
     pub fn on_synced(&mut self, token: u64, took: Duration) {
-        self.tick.on_sync(took);
+        self.commits.on_sync(took);
         self.replicas.log_synced(token);
     }
 
@@ -291,6 +294,9 @@ impl<E: Engine> StoreHost<E> {
             self.work.snapshot_jobs.extend(output.snapshot_jobs);
             let had_events = !output.events.is_empty();
             output.events.into_iter().for_each(|event| self.on_event(event));
+            if !had_events && self.commits.take_late(self.now) {
+                self.replicas.call_in_spares();
+            }
             if !had_events && !self.replicas.needs_flush() {
                 break;
             }
@@ -310,7 +316,8 @@ impl<E: Engine> StoreHost<E> {
             || self.delegated.values().any(|shard| shard.is_congested || shard.ends_at.is_some());
         let rest =
             if is_watchful { TICK } else { Duration::from_millis(self.replicas.quiet_for()).max(TICK) };
-        let dues = [self.tick_due_at(), self.gathering.due_at()].into_iter().flatten();
+        let dues =
+            [self.tick_due_at(), self.gathering.due_at(), self.commits.late_at()].into_iter().flatten();
         dues.fold(rest, |rest, due| rest.min(due.saturating_sub(now)))
     }
 
@@ -374,7 +381,7 @@ impl<E: Engine> StoreHost<E> {
             delay: self.succession.health.delay(),
             is_wary: appetite != Appetite::Willing,
             is_disk_stuck: self.replicas.is_disk_stuck(),
-            commit_time: self.tick.commit_time,
+            commit_time: self.commits.usual_time,
             sync_wait: self.replicas.sync_wait(),
             copy_lags: self.replicas.copy_lags(),
             has_rejoined: self.steering.has_rejoined,
@@ -493,6 +500,7 @@ impl<E: Engine> StoreHost<E> {
         });
         for Proposal { rows, claim, held, layer, is_last, .. } in std::mem::take(&mut self.proposals) {
             let (group, held) = (layer.session.group, Held { actions: held, layer: Some((layer, self.now)) });
+            self.commits.on_proposal(self.now);
             // Once one of a session's proposals is refused, so are all later ones, which may rest on it.
             let Some(shard) = self.delegated.get_mut(&group).filter(|shard| shard.session == layer.session)
             else {
@@ -558,7 +566,7 @@ impl<E: Engine> StoreHost<E> {
 
     fn release(&mut self, Held { actions, layer }: Held) {
         if let Some((Layer { session, lane, number, is_awaited }, ticked_at)) = layer {
-            self.tick.on_commit(self.now - ticked_at);
+            self.commits.on_commit(self.now, ticked_at);
             self.news[lane].push(Item::Applied { session, layer: number, is_awaited });
         }
         self.work.messages.reserve(actions.len());
@@ -578,6 +586,7 @@ impl<E: Engine> StoreHost<E> {
     }
 
     fn abandon(&mut self, held: Held) {
+        held.layer.inspect(|&(_, ticked_at)| self.commits.forget(ticked_at));
         self.work.messages.extend(held.actions.into_iter().filter_map(Action::abandon));
     }
 

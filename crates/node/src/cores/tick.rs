@@ -10,7 +10,6 @@ use std::time::Duration;
 
 /// The share of a period for which a tick waits for lanes that are in the middle of a run.
 const GRACE: u32 = 8;
-const SYNCS_PER_TICK: u32 = 8;
 const TICKS_PER_LAG: u32 = 8;
 const LONGEST_BEHIND: Duration = Duration::from_millis(100);
 
@@ -21,10 +20,6 @@ pub(super) struct Tick {
     pub least_period: Duration,
     /// When the lanes next seal what they have written.
     pub next_at: Duration,
-    /// An average that falls faster than it rises, so it tells the distance and the disk rather than a stall.
-    pub commit_time: Duration,
-    /// Likewise.
-    sync_time: Duration,
 }
 
 impl Tick {
@@ -38,27 +33,9 @@ impl Tick {
         self.least_period = (lag / TICKS_PER_LAG).min(LONGEST_BEHIND);
     }
 
-    pub fn on_commit(&mut self, took: Duration) {
-        self.commit_time = low_average(self.commit_time, took);
-    }
-
-    pub fn on_sync(&mut self, took: Duration) {
-        self.sync_time = low_average(self.sync_time, took);
-    }
-
-    /// Whether one more sync in a row would add noticeably to the wait for the tick.
-    pub fn minds_a_sync(&self) -> bool {
-        SYNCS_PER_TICK * self.sync_time >= self.period
-    }
-
     pub fn fire(&mut self, now: Duration) {
         self.next_at = self.next_at.max(now.saturating_sub(self.period / GRACE)) + self.period;
     }
-}
-
-fn low_average(average: Duration, sample: Duration) -> Duration {
-    let inertia = if sample < average { 32 } else { 128 };
-    ((inertia - 1) * average + sample.min(LONGEST)) / inertia
 }
 
 /// A lane's side of the tick. Waking a thread costs more than an event does, so a lane rests while its inputs gather. It then
@@ -232,20 +209,14 @@ mod tests {
     }
 
     #[test]
-    fn a_busy_node_gathers_for_longer_where_commits_are_slow_and_a_stall_hardly_counts() {
-        let millis = |busy_cores: f32, commits: [u64; 8]| {
-            let mut tick = Tick::default();
-            commits.iter().cycle().take(4_000).for_each(|&it| tick.on_commit(Duration::from_millis(it)));
+    fn a_busy_node_gathers_for_longer_where_commits_are_slow() {
+        let millis = |busy_cores: f32, commit| {
             let spent = Spent { on_ticks: Duration::ZERO, in_all: WINDOW.mul_f32(busy_cores) };
-            (Period { commit_time: tick.commit_time, ..Period::new(4) }.at(WINDOW, spent).as_secs_f32() * 2e3)
-                .round()
-                / 2.0
+            let mut period = Period { commit_time: Duration::from_millis(commit), ..Period::new(4) };
+            (period.at(WINDOW, spent).as_secs_f32() * 2e3).round() / 2.0
         };
-        assert_eq!(
-            [[1, 1, 1, 900, 1, 1, 1, 1], [3; 8], [50; 8]].map(|commits| millis(2.0, commits)),
-            [4.5, 9.0, 10.0]
-        );
-        assert_eq!(millis(0.3, [50; 8]), 0.0);
+        assert_eq!([1, 3, 50].map(|commit| millis(2.0, commit)), [4.5, 9.0, 10.0]);
+        assert_eq!(millis(0.3, 50), 0.0);
     }
 
     #[test]

@@ -222,7 +222,7 @@ impl<T> Group<T> {
             }
             _ => self.wake(context),
         }
-        self.call_in_spares_if_late(context);
+        self.call_in_spares_if_late(context, false);
         match &self.phase {
             Phase::Dormant => {}
             Phase::Recovering(_) => self.tick_recovery(context),

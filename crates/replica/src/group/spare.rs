@@ -37,12 +37,13 @@ impl<T> Group<T> {
         self.leadership.iter_mut().for_each(|it| it.deadlines.push_back(Deadline { at, index, round }));
     }
 
-    pub(super) fn call_in_spares_if_late(&mut self, context: &mut Context<T>) {
+    /// With `is_late`, its host has found some commit late before the deadline.
+    pub fn call_in_spares_if_late(&mut self, context: &mut Context<T>, is_late: bool) {
         let Some(leadership) = self.leadership.as_mut().filter(|it| !it.deadlines.is_empty()) else { return };
         let (committed, confirmed) =
             (self.raft.raft_log.committed, leadership.confirmed(&self.record.layout));
         leadership.deadlines.retain(|it| committed < it.index || confirmed < it.round);
-        if leadership.deadlines.front().is_some_and(|it| it.at <= context.now) {
+        if leadership.deadlines.front().is_some_and(|it| is_late || it.at <= context.now) {
             mark!("a quorum is late, and the spare followers are called in");
             leadership
                 .deadlines

@@ -260,6 +260,11 @@ impl<E: Engine, T> Replicas<E, T> {
         self.context.wants_echoes = wants_echoes;
     }
 
+    /// A commit is taking longer than usual, so each group that awaits one turns to its spare followers too.
+    pub fn call_in_spares(&mut self) {
+        self.groups.values_mut().for_each(|group| group.call_in_spares_if_late(&mut self.context, true));
+    }
+
     /// Tells the other stores.
     pub fn announce(&mut self, intent: Intent) {
         self.context.peers.own_condition().intent = intent;
