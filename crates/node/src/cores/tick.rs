@@ -105,6 +105,8 @@ const COMMITS_PER_TICK: u32 = 3;
 /// of the cores are busy, whoever uses them, and the node itself keeps this many busy. See `journal/pages-and-lanes.md`.
 const CROWDED_SHARES: Range<f32> = 0.45..0.75;
 const CROWDED_CORES: Range<f32> = 1.0..1.75;
+/// For nodes of one and two cores, that is so many times less. They share them with the kernel's network.
+const SMALL_NODES: [f32; 2] = [6.0, 2.0];
 const CROWDED_FLOOR: Duration = Duration::from_millis(15);
 const WINDOW: Duration = Duration::from_millis(90);
 
@@ -151,7 +153,8 @@ impl Period {
             // Their cost falls as the period grows. The root takes half of each step, since a window is short.
             let period = self.period.max(SHORTEST).mul_f32(excess.sqrt().min(2.0)).min(LONGEST);
             let busy_cores = on_the_rest.div_duration_f32(now - then);
-            let crowded = rise(self.crowding, CROWDED_SHARES) * rise(busy_cores, CROWDED_CORES);
+            let smallness = SMALL_NODES.get(self.cores as usize - 1).unwrap_or(&1.0);
+            let crowded = rise(self.crowding, CROWDED_SHARES) * rise(busy_cores * smallness, CROWDED_CORES);
             let floor = (COMMITS_PER_TICK * self.commit_time)
                 .clamp(HIGHEST_FLOOR, LONGEST)
                 .mul_f32(rise(busy_cores, FLOOR_RISES));
@@ -200,12 +203,12 @@ mod tests {
 
     #[test]
     fn a_node_gathers_for_longer_only_if_it_is_busy_itself_and_its_cores_are_crowded() {
-        let millis = |busy_cores: f32, crowding| {
+        let millis = |cores, busy_cores: f32, crowding| {
             let spent = Spent { on_ticks: Duration::ZERO, in_all: WINDOW.mul_f32(busy_cores) };
-            (Period { crowding, ..Period::new(12) }.at(WINDOW, spent).as_secs_f32() * 2e3).round() / 2.0
+            (Period { crowding, ..Period::new(cores) }.at(WINDOW, spent).as_secs_f32() * 2e3).round() / 2.0
         };
-        assert_eq!([0.25, 0.6, 0.9].map(|crowding| millis(3.0, crowding)), [4.5, 7.5, 15.0]);
-        assert_eq!(millis(0.3, 1.0), 0.0);
+        assert_eq!([0.25, 0.6, 0.9].map(|crowding| millis(12, 3.0, crowding)), [4.5, 7.5, 15.0]);
+        assert_eq!([12, 2, 1].map(|cores| millis(cores, 0.3, 1.0)), [0.0, 0.0, 15.0]);
     }
 
     #[test]
