@@ -60,6 +60,8 @@ cluster may never grow: a wiped lone founder of a grown cluster would be the sec
 
 ## The threads in 0.4.0
 
+Since 0.6.0, `sockets` is two kinds of thread: [`clients` and `links`](costs-follow-load.md).
+
 Spaces share no row, so lanes need no order among them. A node of both roles has one for each core, an executor alone one for two cores, and a store alone one for four.
 
 | Thread | On | Job |

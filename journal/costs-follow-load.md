@@ -1,0 +1,80 @@
+# A node's costs follow its load
+
+## The problem
+
+On [nine machines](nine-machines.md) an event took 859 µs of a machine, against 371 on three busy ones. One node's metrics there showed why. At 2,400 events a second it ticked every 3.7 ms,
+and made 2,860 writes to other nodes and 650 syncs a second. An event took 4.6 packets and 5.6 context switches.
+
+A profile at such a load is flat: apart from copying memory, no function of ours has 2% of a thread that serves sockets or Raft. Each waking finds cold caches, and so the same request takes 88 µs there and 24 on a busy node.
+**So the thing to cut is the number of wakings and packets, and not instructions.**
+
+## The roofline
+
+For one of nine nodes at 2,800 events a second, with the service's watchers, in a second. The floor assumes a tick of 10 ms, which the limit of 50 ms leaves room for.
+
+| Term | Measured | Floor | Why |
+|---|---|---|---|
+| Writes for commits | 800 | 200 | An append and its answer for each tick. The third copy rides along. |
+| Writes for effects, receipts and pushes | 1,500, by difference | 400 | Eight peers, each every 20 ms |
+| Writes that renew watches | 500, by reckoning | 16 | One call and one answer for each peer |
+| Syncs | 650 | 200 | Its own tick, and that of the leader that needs it |
+| Writes of answers | | 300 | One for each client and tick |
+| Writes of updates | 2,400 | 2,000 | Each is for another connection, and the client's machine acknowledges it. |
+| Packets for an event, in and out | 4.6 | about 2.7 | Updates and their acknowledgements are 1.5 of those, and the posts 0.5. |
+| Switches for an event | 5.6 | about 1.5 | Four for the lanes, six for Raft, six for the log and its disk, and ten for sockets in each tick, and the updates |
+
+`bench` now reports all of these for each event, also for a running cluster, from `/metrics`.
+
+## Method
+
+Optimised builds without LTO ran `tidewell --doc-scale 0.005` on a VM whose other cores were overloaded by compilers. Each node had cores of its own. A throw-away build changed one setting every 3 s
+within a run, three or four times each, so the machine's drift cancels. Loopback charges little for a packet, so the counts matter more than the times.
+CPU is that of the threads that an event passes. Latencies are the medians of the seconds' figures, in ms. Every run had all answers right.
+
+## Each change by itself
+
+| Change | Set-up, events a second | µs an event | TCP segments sent | p50 | p99 |
+|---|---|---|---|---|---|
+| **A tick of 9 ms** in place of 5 | Eight nodes of one core, 4,800, watchers | 892 → 740 | 6.1 → 5.0 | 9.7 → 12.5 | 22 → 22 |
+| The same, 10 in place of 4.5 | Three of two cores, 4,200, watchers | 628 → 497 | 3.4 → 2.8 | 7.9 → 11.2 | 30 → 26 |
+| **Effects, receipts and pushes gather** | Eight of one core, tick 5 ms | 951 → 947 | 6.7 → 6.3 | 7.6 → 8.2 | 16 → 19 |
+| The same | Six of one core, 6,600, tick 6 ms | 506 → 501 | 3.24 → 3.06 | 9.6 → 9.6 | 21 → 20 |
+| **No echo** | The same | 516 → 501 | 3.27 → 3.06 | 9.1 → 9.6 | 18 → 20 |
+| **The Raft thread sleeps through early proposals** | Two of four cores, 5,600 | Raft 60 → 57 | | 12.6 → 12.5 | |
+| **Clients' threads rest** for a quarter of a tick | Three of two cores, 6,000 over HTTP | 457 → 421 | | 6.2 → 7.5 | 15 → 18 |
+| The same | Eight of one core, shared | 947 → 892 | | 8.6 → 9.7 | 17 → 22 |
+| The same | Two of four cores, shared | 546 → 544 | | 12.5 → 13.5 | 25 → 27 |
+| **One thread for clients** in place of two; a pair of runs | One of four cores, 6,000 over HTTP | That thread 60 → 39 | | 9.2 → 9.7 | 25 → 25 |
+
+**The period is the largest lever,** at about 30 µs for each ms of median latency. On one machine a commit takes about 1 ms, and a longer tick would be most of the wait. Between machines the client and the follower each add a round trip
+anyway, and packets are dear. So a busy node's floor is now three times its usual commit, between 4.5 and 10 ms. Nodes of one or two cores could never keep enough cores busy to reach the longer period of a crowded machine, and now do.
+
+**Gathering** (`node/cores/gathering.rs`) holds what no commit waits for. It goes with anything else for its node, and otherwise all together, after half a period for each peer and at most 20 ms.
+One-core nodes have three events in a tick, so there was little to gather in these runs. All channels of a node's watches are now renewed at the same moment, which was not timed alone.
+
+**The echo** lets a leader sync while its follower does. A leader whose syncs take under an eighth of its period now asks for none, and syncs once the follower has answered. Raft and the check of the time already allowed that, for the spare follower.
+
+**Rests** gain about as much for each ms of latency as the period does, and most of that in the first half millisecond. So they are an eighth of a tick. They need the links on a thread of their own, or each commit would wait for two of them.
+
+**Fewer threads.** A thread of tokio that finds two tasks wakes another, so two threads had 0.79 switches for an event and one had 0.29. A node now has one for clients for every three cores, and one for links for every six.
+The price: on four cores, HTTP is capped near 25,000 requests a second, and one very large body holds up the other clients for some milliseconds. It no longer holds up the links.
+
+**The spare follower is called in sooner** (`node/cores/commits.rs`): after twice the usual commit and 2 ms, where it was 20 to 30 ms. Half of a commit's seventeen or so hops are on the follower's machine, and a host may take any of its cores away.
+Pausing whole nodes for 25 ms showed no difference at the p99, which the paused node's own events decide. So this rests on reasoning.
+
+## Tried and dropped
+
+| Attempt | Outcome, at a tick of 10 ms on three nodes of two cores |
+|---|---|
+| An extra tick for a lane that has just missed one | p50 11.6 against 11.2, and p99 33 against 26 |
+| A tick that waits half a period for late lanes, in place of an eighth | 3% less CPU, and p99 57 against 26, in a noisy run |
+
+## Reasoned about, and not built
+
+- **Running Raft on whichever thread brings its input** would spare four of those seventeen hops. But applying a large entry would then hold up the links or the next sync.
+- **A least time between two updates on one connection.** The service has seven a second on each, so 40 ms would spare a quarter of them, and take most of the limit's slack.
+
+## Wrong guesses
+
+- That the kernel was most of what the sockets' threads cost at a moderate load. It is under a quarter.
+- That a rest could be taken on the threads that also read the links. That added 2.8 ms to the median for a rest of 1 ms.
