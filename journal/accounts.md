@@ -12,11 +12,11 @@ The proposal was to charge each row as it is written, call an account full at a 
 | Proposal | Counterexample | Built |
 |---|---|---|
 | Cut off unless halved in 10 s | No sound program halves a backlog of gigabytes in 10 s, so an outage cuts it off. | Clients that fire a full account get 429, which bounds it. It is cut off only if it still grows, which takes running handlers. |
-| Full at a quarter of the pool's free part | A neighbour that uses up the pool leaves all others full at their first event. And one program would refuse writers at 0.4 of the size, where a35585d0 took 3. | An allowance of an eighth, or an equal part. Writers are refused only beyond 3.5 times the size. |
+| Full at a quarter of the pool's free part | A neighbour that uses up the pool leaves all others full at their first event. And one program would refuse writers at 0.4 of the size, where a35585d0 took 3. | An allowance of an eighth, or an equal part. Writers are refused no sooner than then. |
 | Sends to a program that is cut off lose their payloads | A committed send is data that cannot be replaced. | They bounce, and are failures of their senders. Within a space that takes the owner's room, so the account is used up first. |
 | Charge rows as they are written | It needs a hook in each rule that writes or deletes an event or failure, a migration, and a repair after restores and unreadable rows, where a row's program is unknown. | The count that already reads every row attributes it. Nothing drifts, stored spaces are right at their next count, and no event pays. **The price is that an account lags by one count.** |
 | Accounts lie outside the size, so runs go by the rest | A program that sends to itself could then fill its account at will. | A heavy program's runs may not leave it more events than they take. |
-| A full account may double before its cut-off (my first draft) | The default size is a fifth of the disk, and seven fifths do not fit. | It may grow by twice its allowance. |
+| A full account may double before its cut-off (my first draft) | The default size is a fifth of the disk, and seven fifths do not fit. | It may grow by its allowance. |
 
 Three more things followed from the walk:
 
@@ -24,15 +24,38 @@ Three more things followed from the walk:
 - A program that is cut off misses the changes that it is still owed. Otherwise they would become failures without bound, or block the neighbours' for good.
 - The verdict `OverShare` failed all confined programs' runs for a second. It now fails only those of the refused wave's programs, and a wave with a heavy program's run is split first.
 
+## The second round
+
+The first version had bought its bound with two losses, and a space could still take five times its size, which by default is the whole disk.
+
+| It did | Why that was wrong | Now |
+|---|---|---|
+| Replaced the replies of a full program that was cut off with errors | The send had been handled, and its answer was gone for good. | Replies arrive. What bounds them is that such a program's runs may ask for no more. |
+| Bounced its own space's sends | The bounce took the same bytes, and one with `replyTo` could not be retried. | They arrive. |
+| Filled accounts at 3.5 times the size, and excused 4 | Twice the disk of a35585d0. | They fill at 3, and 2.5 are excused. |
+| Went by the last count alone | A count of a large space takes long, and writes go on. | What has been written since counts too, beyond half the size. A quarter refused writers too soon, since overwritten rows are in it. |
+| Deferred shared changes from seven eighths on | That threshold was from before events had accounts. | It goes by the size itself. |
+
+**Twice is impossible.** a35585d0 took writes until a space held three times its size, and then all runs failed. To refuse no sooner, and yet to let the backlog run, the space must be full later than its accounts are. Half the size is that slack.
+The excess over it takes the owner's room, but not confined programs' share, or one program's backlog would fail its neighbours' runs.
+
+Four questions about a program became one, `standing`, whose answers are in order: light, heavy, full and cut off. Its three rows are cached, where each question had decoded them again for each program.
+
+**Accounts are still found by counts.** An account that is exact at each write was thought through again, and not built:
+
+- The owner's size is a count less the accounts. Both must be of the same rows at the same moments, so the count must attribute rows anyway.
+- It would add a row to each confined event and wave, and hooks to the rules for events, failures, deferred changes and notes. That is more code, where less was wanted.
+- No answer depends on it. The lag only moves the moment of a retryable refusal, and the bound on the disk now goes by each write.
+
 ## What remains
 
-- Documents record no writer, so the shares of three quarters and seven eighths stay for them.
+- Documents record no writer, so the share of three quarters stays for them, with its overshoot of an eighth.
 - With over eight programs that have accounts, the allowance depends on their number. A fixed one would let a space grow with each program that it deploys.
 - A program that is slower than clients' writes slows the writes that fire it. Nothing tells it from one that is catching up after an outage.
-- An owner that keeps sending to its own failing program fills its own room with the bounces in the end, at over four times the size.
+- An owner that keeps sending to its own failing program fills its own room in the end, at 3.5 times the size. Keeping each payload on a finite disk allows nothing else.
 - Before `finalize` the list of heavy accounts is not stored. Each account then counts as heavy, and none is cut off for growth.
-- The code grew, where it was meant to shrink: `rules/room/` and `confined_triggers.rs` had 938 lines, and have 1,005. The rules for documents' shares stayed, and the check on a heavy program's runs is new.
+- The code was meant to shrink, and has not: `rules/room/` and `confined_triggers.rs` had 938 lines at a35585d0, and have about 1,010. The difference is the state between light and cut off, which is what lets a backlog run after an outage.
 
 ## Evidence
 
-The four known issues' tests now assert the right values. The simulator passed 200 new seeds of `--confined` and 350 of `--full`, but neither kind fills an account. Only the store's tests do that, without faults.
+The four known issues' tests assert the right values. The simulator's `--accounts` fills the accounts of a slow and a failing program under faults, and requires each change, send and reply. 162 seeds passed, with 424 writes that waited for a full account.

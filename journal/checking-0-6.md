@@ -45,7 +45,7 @@ After each fault, waiting requests, watches and queues must move again within 45
 | A request with a secret that waits through a loss of power or a restore | Its reply had the body. | It has only the status. |
 | A send to a name that was used before | The plain name reached the present tenant. | It needs the tenant, and fails visibly without. |
 | A query's error, for a token with narrow rights | Its message | Only its code |
-| A confined program that is cut off | It kept its replies and its own space's sends. | Once its account is full, sends bounce and replies become errors. All accounts can take four times the space's size, where it was twice. |
+| A confined program that is cut off | It kept its replies and its own space's sends. | It still does, but can ask for no more replies. All accounts can take two and a half times the space's size, where it was twice. |
 | Relief for a team of slow machines | Within 20 s | After two minutes |
 
 The four promises of the original brief are unchanged. Lost counts of usage, and a refusal that tells nothing of an earlier attempt, were known issues and are now stated rules, with the same behaviour.

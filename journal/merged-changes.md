@@ -56,4 +56,4 @@ The bits state what is known, so their absence is safe. An executor that has not
 The scheduler's oracle replays each wave run by run, and evaluates every derived value between them. An event must say `merged` unless one step took the value from `before` to `after`.
 That holds in all of the scheduler's random tests. One of them also requires that awaited commits never say it. Another races runs and commits over seven documents that each decide what is read next, since wider tests hardly ever met the second hole above.
 
-The checker holds each event without `merged` to one commit, and 120 new seeds of the simulator pass. On real nodes under imports, deploys and faults, 789 of 3,033 events of derived values said `merged`, and no other had passed over a state.
+The checker holds each event without `merged` to one commit, and 2,500 new seeds of the simulator pass. On real nodes under imports, deploys and faults, 789 of 3,033 events of derived values said `merged`, and no other had passed over a state.

@@ -16,4 +16,4 @@
 
 **A burst.** Writes that come faster than the rows are removed can still fill the space until the indexes have caught up. So can those during a long build, whose `t` rows wait until it is refused. Leaving them out of the owner's room needs a count of its own in the store, which was not tried. Test: `known_issue_a_burst_under_confined_indexes_fills_the_space_for_a_while`.
 
-**The owner's index is built again.** The same tester found that all of a space's indexes share 16 MiB of `t` rows for each wave. Once 1,000 confined indexes had used that on a commit of 500 documents, one order in the same commit restarted the owner's index over 600,000 orders. Its queries waited 6 to 9 s, and their answers were right. A budget of their own for confined indexes should mend it, and was not tried for lack of time. Test: `known_issue_many_confined_indexes_restart_the_owners_index`.
+**The owner's index is built again.** The same tester found that all of a space's indexes share 16 MiB of `t` rows for each wave. Once 1,000 confined indexes had used that on a commit of 500 documents, one order in the same commit restarted the owner's index over 600,000 orders. Its queries waited 6 to 9 s, and their answers were right. Confined indexes now have 16 MiB of their own. Test: `many_confined_indexes_do_not_restart_the_owners_index`.

@@ -211,6 +211,14 @@ fn a_full_space_grows_only_by_its_allowances_and_reopens_once_it_is_emptied() {
 }
 
 #[test]
+fn full_accounts_lose_no_send_or_reply_and_stop_nobody_else() {
+    let summary = run_all(0..8, tidewell_lab::sim::run_accounts);
+    for what in ["writes that waited for a full account", "changes that a program missed"] {
+        assert!(summary.counts[what] > 0, "{summary}");
+    }
+}
+
+#[test]
 fn one_wrong_clock_fires_no_timer_over_a_second_early_and_misjudges_no_cancel_by_more() {
     let summary = run_all((0..24).chain([181_000_261]), tidewell_lab::sim::run_timers);
     for what in ["timers that rang", "timers cancelled"] {

@@ -5,6 +5,7 @@
 //!
 //! A `trial` starts each `machine` in a `world`, and plays `faults` on them. A `batch` runs many.
 
+mod accounts;
 mod batch;
 mod bulky;
 mod calm;
@@ -45,6 +46,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use tracing_subscriber::EnvFilter;
 
+pub use self::accounts::run_accounts;
 pub use self::batch::Batch;
 pub use self::bulky::run_bulky;
 pub use self::calm::run_calm;
@@ -147,6 +149,9 @@ pub struct Args {
     /// Checks only that full spaces stop growing, and take writes again once they are emptied
     #[arg(long, group = "scenario")]
     full: bool,
+    /// Checks only that confined programs with full accounts lose no send or reply, and stop nobody else
+    #[arg(long, group = "scenario")]
+    accounts: bool,
     /// Checks only that a confined program stays within its rights while those change
     #[arg(long, group = "scenario")]
     confined: bool,
@@ -212,6 +217,7 @@ fn simulate(args: &Args) -> Result<Summary> {
         _ if args.hooks => run_hooks,
         _ if args.twins => run_twins,
         _ if args.bulky => run_bulky,
+        _ if args.accounts => run_accounts,
         _ if args.confined => run_confined,
         _ if args.full => run_full_spaces,
         _ if args.timers => run_timers,

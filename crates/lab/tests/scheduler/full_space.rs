@@ -309,8 +309,7 @@ fn the_notes_of_a_burst_under_confined_indexes_take_none_of_the_owners_room() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the owner's index is built again")]
-fn known_issue_many_confined_indexes_restart_the_owners_index() {
+fn many_confined_indexes_do_not_restart_the_owners_index() {
     let [few, many] = [1, 20].map(|count| {
         let mut world = World::default();
         world.finalize();
@@ -329,6 +328,5 @@ fn known_issue_many_confined_indexes_restart_the_owners_index() {
             |it| matches!(it, Message::Call { request: Request::Wave(wave), .. } if wave.derived.iter().any(is_its_state)),
         )
     });
-    assert!(!few);
-    assert!(!many, "known issue: the owner's index is built again");
+    assert!(!few && !many);
 }

@@ -19,6 +19,7 @@ use super::events::backlog::Tallies;
 use super::events::periods::CachedPeriods;
 use super::events::queue::event_weight;
 use super::partners::Partners;
+use super::room::Books;
 use crate::format::rows::{Installed, OutboxEnds, Size};
 
 const PROGRAM_BYTES: usize = 384;
@@ -45,6 +46,7 @@ pub struct Cache {
     pub(super) declarations: Option<Declarations>,
     pub(super) periods: CachedPeriods,
     pub(super) size: Option<Size>,
+    pub(super) books: Option<Box<Books>>,
     /// What confined programs have added since the last count, while the space may have had no room for it.
     pub(super) risked_bytes: u64,
     pub(super) vacated_at: Option<UnixMs>,

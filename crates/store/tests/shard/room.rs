@@ -2,7 +2,7 @@
 
 use tidewell_model::backup::{PutBack, RestoreStep};
 use tidewell_model::bounds::{BoundsChange, Can};
-use tidewell_model::event::{Event, Failure, LogLevel, LogLine};
+use tidewell_model::event::{Event, Failure, LogLevel, LogLine, ReplyTo};
 use tidewell_model::outbox::{Effect, Letter};
 use tidewell_model::request::{Commit, Refusal, Request, Response};
 use tidewell_model::storage::Table;
@@ -444,7 +444,7 @@ fn events_that_only_wait_to_run_get_only_their_writers_refused_in_the_end_and_cu
         (0..programs).for_each(|number| confine(world, &format!("sound{number}"), &["table"]));
         let taken = (0..200).take_while(|round| takes_a_write(world, "table", LIMIT / 30 + round)).count();
         assert!(cut_offs(world).is_empty(), "{programs}");
-        assert!((3 * LIMIT..4 * LIMIT).contains(&stored_bytes(world)), "{programs}");
+        assert!((3 * LIMIT..LIMIT * 7 / 2).contains(&stored_bytes(world)), "{programs}");
         let firing = Request::Commit(commit(&[("table", Some("1"))]));
         assert_eq!(code_of(world.call("a", firing)), ErrorCode::Overloaded);
         assert!(takes_a_write(world, "other", 1));
@@ -558,7 +558,7 @@ fn a_program_that_handlers_outrun_is_cut_off_and_no_other() {
         world.pass(500);
     }
     assert_eq!(Vec::from_iter(cut_offs(world).into_iter().map(|it| it.program)), [name("slow")]);
-    assert!(stored_bytes(world) < LIMIT * 9 / 2 && takes_a_write(world, "table", 1));
+    assert!(stored_bytes(world) < LIMIT * 7 / 2 && takes_a_write(world, "table", 1));
 }
 
 #[test]
@@ -611,39 +611,66 @@ fn the_results_of_a_confined_trigger_leave_the_owner_its_room() {
     world.handle_next("a", Ok(json(&text(100))), vec![]);
 }
 
-#[test]
-fn a_send_that_its_own_spaces_program_has_no_room_for_is_a_failure_that_can_be_retried() {
-    let world = &mut with_confined_triggers();
-    let payload = text(LIMIT / 20);
-    let all = |world: &mut World| {
-        let (mut all, mut after) = (Vec::new(), Some(0));
-        while let Some(from) = after {
-            let page = crate::expect!(
-                Response::Failures,
-                world.ok("a", Request::Failures { after: from, limit: 1_000 })
-            );
-            after = page.items.last().map(|it| it.number);
-            all.extend(page.items.into_iter().map(|it| it.failure));
+/// Sends to `q`, which fails on each, until the owner is refused or `most` have been sent. Returns how many.
+fn send_to_a_failing_program(world: &mut World, payload: &str, most: usize) -> usize {
+    let sends = |_: &usize| {
+        takes_a_write(world, "own", 1) && {
+            world.emit("a", vec![send("a", letter("q", payload))]);
+            world.drain("a", "a");
+            run_all(world);
+            world.pass(1_500);
+            true
         }
-        all
     };
-    for _ in 0..80 {
-        assert!(takes_a_write(world, "own", 1));
-        world.emit("a", vec![send("a", letter("q", &payload))]);
-        world.drain("a", "a");
-        run_all(world);
-        world.pass(1_500);
+    (0..most).take_while(sends).count()
+}
+
+#[test]
+fn its_own_spaces_sends_reach_a_program_that_is_cut_off_until_the_space_is_full() {
+    let (world, payload) = (&mut with_confined_triggers(), text(LIMIT / 20));
+    let sent = send_to_a_failing_program(world, &payload, 80);
+    assert!((LIMIT * 7 / 2..LIMIT * 15 / 4).contains(&stored_bytes(world)), "{sent}");
+    let mut failures = 0;
+    while let Some(failure) = world.failures("a").into_iter().next() {
+        assert!(failure.error.code == EventErrorCode::HandlerThrew && failure.payload == json(&payload));
+        world.ok("a", Request::DismissFailure(failure.id));
+        failures += 1;
     }
-    let failures = all(world);
-    assert!(failures.len() == 80 && failures.iter().all(|it| it.payload == json(&payload)));
-    let (bounced, failed): (Vec<_>, Vec<_>) =
-        failures.into_iter().partition(|it| it.error.code == EventErrorCode::Undeliverable);
-    assert!((1..=10).contains(&bounced.len()), "{}", bounced.len());
-    failed.into_iter().for_each(|it| _ = world.ok("a", Request::DismissFailure(it.id)));
     world.pass(5_000);
-    bounced.iter().for_each(|it| _ = world.ok("a", Request::RetryFailure(it.id.clone())));
+    assert!(failures == sent && takes_a_write(world, "own", 1));
+}
+
+#[test]
+fn a_program_that_is_cut_off_gets_each_reply_whole_but_can_ask_for_no_more() {
+    let world = &mut with_confined_triggers();
+    let reply_to = Some(ReplyTo { stream: name("_reply"), context: None });
+    let question = || vec![send("a", Letter { reply_to: reply_to.clone(), ..letter("p", "1") })];
+    world.emit("a", vec![send("a", letter("q", "1"))]);
     world.drain("a", "a");
-    assert_eq!((world.pending("a").len(), world.failures("a")), (bounced.len(), vec![]));
+    world.handle_next(
+        "a",
+        Ok(json("1")),
+        vec![send("b", Letter { reply_to: reply_to.clone(), ..letter("p", "1") })],
+    );
+    assert_eq!(send_to_a_failing_program(world, &text(LIMIT / 20), 66), 66);
+    world.drain("a", "b");
+    world.handle_next("b", Ok(json(&text(10_000))), vec![]);
+    world.drain("b", "a");
+    assert_eq!(world.pending("a")[0].payload, json(&format!(r#"{{"result":{}}}"#, text(10_000))));
+    assert_eq!(judge_run(world, "q", question(), &[]), Verdict::OverShare { for_derived: false });
+    assert_eq!(judge_run(world, "q", vec![send("a", letter("p", "1"))], &[]), Verdict::Committed);
+}
+
+#[test]
+fn writes_fill_an_account_although_no_count_ends() {
+    let world = &mut with_confined_triggers();
+    confine(world, "slow", &["table"]);
+    (0..15).for_each(|round| assert!(takes_a_write(world, "table", LIMIT / 30 + round)));
+    world.pass(3_000);
+    // No time passes.
+    let firing = |round| Request::Commit(commit(&[("table", Some(&text(LIMIT / 30 + round)))]));
+    assert!((0..100).any(|round| world.call("a", firing(round)).is_err()));
+    assert!(stored_bytes(world) < LIMIT * 7 / 2);
 }
 
 #[test]

@@ -38,7 +38,8 @@ const TODO_BYTES: usize = 16 * MIB;
 #[derive(Default)]
 pub struct UnsentRows {
     pub bytes: usize,
-    todo_bytes: usize,
+    /// Those of free programs' `t` rows, and apart from them those of confined ones'.
+    todo_bytes: [usize; 2],
     /// Jobs that wait for them to go.
     stalled: Vec<Waiter>,
 }
@@ -173,22 +174,24 @@ impl Deriver<'_> {
 
     pub(super) fn note_for_index<'a>(&mut self, index: CellIx, ids: impl IntoIterator<Item = &'a DocId>) {
         let rows = Rows::of(&self.view.cache[index].id);
+        let is_confined = self.view.is_confined(&self.view.names_of(index).0);
         for id in ids {
             #[cfg(feature = "testing")]
             crate::testing::note_visit();
             let node = self.view.node(index);
             node.backlog = (node.backlog + 1) % LAGGING_AT;
-            let is_far_behind = self.graph.rows.todo_bytes >= TODO_BYTES;
+            let is_far_behind = self.graph.rows.todo_bytes[usize::from(is_confined)] >= TODO_BYTES;
             if node.backlog == 0 || is_far_behind {
                 self.graph.lagging.indexes.insert(index);
             }
             if is_far_behind {
                 mark!("an index falls so far behind that it is scanned");
-                self.graph.lagging.has_restarted_scans = true;
+                self.graph.lagging.has_restarted_scans |= !is_confined;
                 return self.scan_again(index);
             }
             let row = rows.row(Section::Todo, id);
-            self.graph.rows.todo_bytes += self.graph.set_row(self.view, &row, Some(Json::NULL));
+            self.graph.rows.todo_bytes[usize::from(is_confined)] +=
+                self.graph.set_row(self.view, &row, Some(Json::NULL));
         }
     }
 

@@ -50,10 +50,8 @@ impl Edit<'_, part::Commits> {
         if self.triggers().defer_copies_without_room(&mut firings)? {
             self.quota().check_room_for(Growth::Copies)?;
         }
-        if writes.iter().any(|(_, value)| value.is_some()) {
-            self.triggers().check_accounts_of(&mut firings)?;
-        }
-        self.triggers().check_backlogs_of(&firings, &user, key.as_ref())?;
+        let only_deletes = writes.iter().all(|(_, value)| value.is_none());
+        self.triggers().check_backlogs_of(&mut firings, only_deletes, (&user, key.as_ref()))?;
         for (id, value) in &writes {
             self.values().write_value(id, value.clone().map(Ok), seq);
         }

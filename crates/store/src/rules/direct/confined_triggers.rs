@@ -9,6 +9,7 @@ use super::triggers::Firings;
 use crate::part;
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
+use crate::rules::room::Standing;
 
 /// Twice what the write of one document can change.
 const MOST_DEFERRED_BYTES: usize = 4 * limits::DOC_BYTES;
@@ -53,10 +54,13 @@ impl Edit<'_, part::Triggers> {
 
     /// A deferred change is stored only once. True if the space is short of room, and other programs' events still copy one.
     pub(super) fn defer_copies_without_room(&mut self, firings: &mut Firings) -> Result<bool> {
-        if !self.quota().is_short_of_room()? && !self.quota().is_over_ceiling()? {
+        if !self.setting.lacks_disk && !self.quota().is_over_size()? {
             return Ok(false);
         }
-        let cut_off = self.quota().cut_off_among(firings.programs())?;
+        let mut cut_off = BTreeSet::new();
+        for program in BTreeSet::from_iter(firings.programs()) {
+            cut_off.extend((self.quota().standing(program)? == Standing::CutOff).then(|| program.clone()));
+        }
         firings.pass_over(cut_off);
         for program in firings.sharing_a_change() {
             if self.is_confined(&program)? {
@@ -67,38 +71,27 @@ impl Edit<'_, part::Triggers> {
         Ok(!firings.sharing_a_change().is_empty())
     }
 
-    /// For a client's commit that does more than delete.
-    pub(super) fn check_accounts_of(&mut self, firings: &mut Firings) -> Result<()> {
-        for program in BTreeSet::from_iter(firings.programs()) {
-            if self.quota().has_full_account(program)? {
-                let message = format!(
-                    "the confined program {program:?} has no room for more events until it has run some"
-                );
-                return Err(Problem::refused(ErrorCode::Overloaded, message));
-            }
-        }
-        Ok(())
-    }
-
-    /// A confined program's backlog holds writers back only once effects would wait for it too.
+    /// For a client's commit. A confined program's backlog holds it back only once effects would wait for it too.
     pub(super) fn check_backlogs_of(
         &mut self,
-        firings: &Firings,
-        user: &Text,
-        key: Option<&Text>,
+        firings: &mut Firings,
+        only_deletes: bool,
+        (user, key): (&Text, Option<&Text>),
     ) -> Result<()> {
-        let (mut free, owed) = (Vec::new(), self.owed_events()?);
-        let told = firings.events(self.space()).map(|(program, _)| program);
-        for program in BTreeSet::from_iter(told.chain(firings.left_out.keys())) {
-            let limit = limits::PENDING_EVENTS_FOR_EFFECTS;
-            if !self.is_confined(program)? {
+        let (mut free, owed, limit) = (Vec::new(), self.owed_events()?, limits::PENDING_EVENTS_FOR_EFFECTS);
+        for program in BTreeSet::from_iter(firings.programs()) {
+            let message = if !self.is_confined(program)? {
                 free.push(program.clone());
+                continue;
+            } else if !only_deletes && self.quota().standing(program)? == Standing::Full {
+                format!("the confined program {program:?} has no room for more events until it has run some")
             } else if self.queue().is_behind(program, limit.saturating_sub(*owed.get(program).unwrap_or(&0)))
             {
-                let message =
-                    format!("the program {program:?} has reached the limit of {limit} pending events");
-                return Err(Problem::refused(ErrorCode::Overloaded, message));
-            }
+                format!("the program {program:?} has reached the limit of {limit} pending events")
+            } else {
+                continue;
+            };
+            return Err(Problem::refused(ErrorCode::Overloaded, message));
         }
         if free.is_empty() { Ok(()) } else { self.queue().check_backlog(&free, user, key) }
     }

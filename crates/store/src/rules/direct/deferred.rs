@@ -14,6 +14,7 @@ use crate::format::rows::{
 };
 use crate::part;
 use crate::problem::{Problem, Result, absent_if_malformed};
+use crate::rules::room::Standing;
 use crate::rules::{Edit, Growth};
 
 /// What one commit owes to one program.
@@ -146,11 +147,11 @@ impl Edit<'_, part::Triggers> {
                             mark!("a deferred change's events are made in several steps");
                             return Ok(false);
                         }
-                        match self.quota().is_cut_off(program)? {
-                            true => self
+                        match self.quota().standing(program)? {
+                            Standing::CutOff => self
                                 .quota()
                                 .note_miss(program, commit.map_or(0, |(_, seq)| seq.saturating_sub(1)))?,
-                            false => self.tell(&change, prefix.clone(), program.clone(), commit)?,
+                            _ => self.tell(&change, prefix.clone(), program.clone(), commit)?,
                         }
                         at.trigger += 1;
                         pay(owed, program);

@@ -34,6 +34,7 @@ use crate::rules::effects::own_sends::OwnSends;
 use crate::rules::events::backlog::Tallies;
 use crate::rules::events::periods::CachedPeriods;
 use crate::rules::partners::Partners;
+use crate::rules::room::Books;
 use crate::rules::{Cache, CountFor, Overdraft, Unwritten};
 
 /// `calls queue` allows `self.queue()`. `header x_mut: T = x` allows `self.header.x_mut()`, and so for the cache and for what is gathered.
@@ -203,6 +204,7 @@ parts! {
     Quota {
         calls expiry, failures, programs, triggers;
         header unsaved_growth_mut: u64 = unsaved_growth;
+        cache books_mut: Option<Box<Books>> = books;
         cache risked_bytes_mut: u64 = risked_bytes;
         cache size_mut: Option<Size> = size;
         gathered has_asked_for_room_mut: bool = has_asked_for_room;

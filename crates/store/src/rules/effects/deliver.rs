@@ -19,6 +19,7 @@ use super::outbox::GAP;
 use crate::format::rows::{Installed, MARKS, OLD_MARKS};
 use crate::part;
 use crate::problem::{Problem, Result, absent_if_malformed};
+use crate::rules::room::Standing;
 use crate::rules::{Edit, Growth};
 
 const UNTOLD: &str =
@@ -80,8 +81,7 @@ impl Edit<'_, part::Inbox> {
         let is_behind = source != self.space()
             && !self.header.is_being_deleted()
             && (self.queue().is_behind(&letter.program, limits::PENDING_EVENTS_FOR_EFFECTS)
-                || self.quota().has_full_account(&letter.program)?
-                    && !self.quota().is_cut_off(&letter.program)?);
+                || self.quota().standing(&letter.program)? == Standing::Full);
         Ok(is_behind || !self.quota().has_room_for(Growth::Arrival)?)
     }
 
@@ -179,10 +179,6 @@ impl Edit<'_, part::Inbox> {
     /// A result and a rejection are what a handler chose to answer. Any other error may quote whatever it read.
     /// A program that is gone may have been confined, and a retry gives its reply to the next of that name.
     fn as_shown_to(&mut self, program: &Name, outcome: Outcome) -> Result<Outcome> {
-        if self.quota().has_full_account(program)? && self.quota().is_cut_off(program)? {
-            let message = "the send was answered, but the program is cut off and has no room for the answer";
-            return Ok(Err(Box::new(EventError::new(EventErrorCode::LimitExceeded, message))));
-        }
         let code = match &outcome {
             Err(error) if error.code != EventErrorCode::Rejected => error.code,
             _ => return Ok(outcome),
@@ -221,11 +217,8 @@ impl Edit<'_, part::Inbox> {
             Some(_) if letter.tenant.is_none() && source != space && self.predates_tenant(date)? => {
                 Some(format!("the space {space:?} has been deleted or given up since this was sent"))
             }
-            // Within the space, a bounce takes the owner's room, so the account is used up first.
-            Some(_)
-                if self.quota().is_cut_off(program)?
-                    && (source != space || self.quota().has_full_account(program)?) =>
-            {
+            // Within the space, a bounce would take as much room.
+            Some(_) if source != space && self.quota().standing(program)? == Standing::CutOff => {
                 Some(format!(
                     "the confined program \"{space}/{program}\" takes no sends, since its events fill its space"
                 ))

@@ -1,9 +1,5 @@
 //! Each confined program's *account*: its failures, its pending events, the deferred changes that it is owed, and its
 //! indexes' notes. They take none of the owner's room. Each count of the space finds them anew, so no event pays for them.
-//!
-//! An account beyond its allowance is *heavy*: the program takes on no new work, but works its backlog off. Once the space
-//! is crowded too it is *full*, and what would add to it waits. Only what waiting cannot bound gets a program *cut off*:
-//! failures, and a full account that running handlers still add to. An outage brings neither.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,8 +10,8 @@ use tidewell_model::{DocId, Name, Seq, mark};
 
 use crate::format::decode;
 use crate::format::rows::{
-    BURDEN, Burden, CUT_OFF, DEFERRED_CHANGES, EVENTS, FAILURES, FailureRow, HEAVY, Heavy, INDEXES,
-    ValueChange,
+    BURDEN, Burden, CUT_OFF, CutOff, DEFERRED_CHANGES, EVENTS, FAILURES, FailureRow, HEAVY, Heavy, INDEXES,
+    Size, ValueChange,
 };
 use crate::part;
 use crate::problem::{Result, absent_if_malformed};
@@ -23,9 +19,31 @@ use crate::rules::Edit;
 
 /// Accounts have equal parts of the limit as their allowances, as if there were at least so many.
 const FEWEST_PARTS: u64 = 8;
+/// How many times its limit a crowded space holds.
+const CROWDED_LIMITS: u64 = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::rules) enum Standing {
+    Light,
+    /// Beyond its allowance. The program takes on no new work, but works its backlog off.
+    Heavy,
+    /// The space is crowded too, so what would add to the account waits.
+    Full,
+    /// For what waiting cannot bound: failures, and a full account that handlers still add to. An outage brings neither.
+    CutOff,
+}
+
+/// What the last count has stored of the accounts.
+#[derive(Clone, Debug, Default)]
+pub(in crate::rules) struct Books {
+    burden: Burden,
+    /// Until a count of version 6, any account may be heavy.
+    heavy: Option<Heavy>,
+    cut_off: CutOff,
+}
 
 #[derive(Clone, Copy, Debug, Default)]
-struct Account {
+pub(super) struct Account {
     failed: u64,
     pending: u64,
     deferred: u64,
@@ -66,26 +84,47 @@ impl Accounts {
 }
 
 impl Edit<'_, part::Quota> {
-    /// The sum of the accounts, by the last count. It is none in a space that is within confined programs' share.
-    pub(super) fn burden(&mut self) -> Result<Burden> {
-        let row = if self.keeps_accounts()? { absent_if_malformed(self.get(&BURDEN, &()))? } else { None };
-        Ok(row.unwrap_or_default())
+    /// A space that is within confined programs' share has none.
+    fn books(&mut self) -> Result<Option<&mut Books>> {
+        if self.size()?.counted <= self.share() {
+            return Ok(None);
+        } else if self.cache.books.is_none() {
+            *self.cache.books_mut() = Some(Box::new(Books {
+                burden: absent_if_malformed(self.get(&BURDEN, &()))?.unwrap_or_default(),
+                heavy: absent_if_malformed(self.get(&HEAVY, &()))?,
+                cut_off: absent_if_malformed(self.get(&CUT_OFF, &()))?.unwrap_or_default(),
+            }));
+        }
+        Ok(self.cache.books_mut().as_deref_mut())
     }
 
-    fn keeps_accounts(&mut self) -> Result<bool> {
-        Ok(self.size()?.counted > self.share())
+    pub(super) fn replace_books(&mut self, books: Books) -> Result<()> {
+        if self.books()?.is_some() {
+            self.write(&BURDEN, &(), (books.burden.bytes() > 0).then_some(&books.burden));
+            self.write(&CUT_OFF, &(), (!books.cut_off.programs.is_empty()).then_some(&books.cut_off));
+            self.write(&HEAVY, &(), books.heavy.as_ref());
+            *self.cache.books_mut() = Some(Box::new(books));
+        }
+        Ok(())
+    }
+
+    /// The sum of the accounts.
+    pub(super) fn burden(&mut self) -> Result<Burden> {
+        Ok(self.books()?.map(|books| books.burden).unwrap_or_default())
     }
 
     fn allowance(&self, parts: usize) -> u64 {
         self.setting.space_bytes / FEWEST_PARTS.max(parts as u64)
     }
 
+    /// Each write counts at once, so a slow count lets no account run far ahead.
     fn is_crowded(&mut self) -> Result<bool> {
-        Ok(self.size()?.counted / 7 > self.setting.space_bytes / 2)
+        let (Size { counted, written, .. }, limit) = (self.size()?, self.setting.space_bytes);
+        Ok((counted + written.saturating_sub(limit / 2)) / CROWDED_LIMITS > limit)
     }
 
     /// The confined programs' accounts so far, and their sum.
-    fn settle(&mut self, found: &mut Accounts) -> Result<(Burden, Vec<(Name, Account)>)> {
+    pub(super) fn settle(&mut self, found: &mut Accounts) -> Result<(Burden, Vec<(Name, Account)>)> {
         let (owed, mut confined) = (self.triggers().owed_events()?, Vec::new());
         for (program, bytes) in self.triggers().bytes_by_trigger(&std::mem::take(&mut found.changes))? {
             found.of(program.clone()).deferred += if owed.contains_key(&program) { bytes } else { 0 };
@@ -108,28 +147,20 @@ impl Edit<'_, part::Quota> {
         Ok((burden, confined))
     }
 
-    /// Comes after each scan of a count.
-    pub(super) fn burden_so_far(&mut self, found: &mut Accounts) -> Result<u64> {
-        Ok(self.settle(found)?.0.bytes())
-    }
-
     /// Comes after each new size.
     pub(super) fn store_accounts(&mut self, found: &mut Accounts) -> Result<()> {
-        if !self.keeps_accounts()? {
-            return Ok(());
-        }
+        let Some(before) = self.books()?.cloned() else { return Ok(()) };
         let ((burden, accounts), size, is_crowded) = (self.settle(found)?, self.size()?, self.is_crowded()?);
-        let (before, mut heavy) = (self.heavy()?.unwrap_or_default(), Heavy::default());
-        let mut cut_off = absent_if_malformed(self.get(&CUT_OFF, &()))?.unwrap_or_default();
         let allowance = self.allowance(accounts.len());
         let for_failures = self.allowance(accounts.iter().filter(|(_, it)| it.failed > 0).count());
-        heavy.pending = accounts.iter().map(|(_, it)| it.pending).sum();
-        cut_off.programs.clear();
+        let mut heavy =
+            Heavy { pending: accounts.iter().map(|(_, it)| it.pending).sum(), ..Heavy::default() };
+        let mut cut_off = CutOff { programs: BTreeSet::new(), ..before.cut_off };
         for (program, Account { failed, pending, deferred, .. }) in accounts.iter().cloned() {
             let bytes = failed + pending + deferred;
             // What was written during the count may have come before clients were refused.
-            let most = before.programs.get(&program).copied().flatten();
-            let most = is_crowded.then(|| most.unwrap_or(bytes + size.written + 2 * allowance));
+            let most = before.heavy.as_ref().and_then(|it| *it.programs.get(&program)?);
+            let most = is_crowded.then(|| most.unwrap_or(bytes + size.written + allowance));
             // One with few pending events only waits behind another's.
             let is_outrun =
                 most.is_some_and(|most| bytes > most) && pending >= heavy.pending / accounts.len() as u64;
@@ -139,74 +170,43 @@ impl Edit<'_, part::Quota> {
             heavy.programs.extend((bytes > allowance).then_some((program, most)));
         }
         cut_off.failures.retain(|program, _| cut_off.programs.contains(program));
-        self.write(&BURDEN, &(), (burden.bytes() > 0).then_some(&burden));
-        self.write(&CUT_OFF, &(), (!cut_off.programs.is_empty()).then_some(&cut_off));
-        self.write(&HEAVY, &(), (self.setting.version >= SIXTH && !accounts.is_empty()).then_some(&heavy));
-        Ok(())
+        let heavy = (self.setting.version >= SIXTH && !accounts.is_empty()).then_some(heavy);
+        self.replace_books(Books { burden, heavy, cut_off })
     }
 
-    /// Before a count that finds the space within that share.
-    pub(super) fn end_accounts(&mut self) -> Result<()> {
-        if self.keeps_accounts()? {
-            self.delete(&BURDEN, &());
-            self.delete(&CUT_OFF, &());
-            self.delete(&HEAVY, &());
-        }
-        Ok(())
-    }
-
-    fn heavy(&mut self) -> Result<Option<Heavy>> {
-        absent_if_malformed(self.get(&HEAVY, &()))
-    }
-
-    /// Until a count of version 6, any account may be.
-    pub(super) fn is_heavy(&mut self, program: &Name) -> Result<bool> {
-        Ok(self.burden()?.bytes() > 0
-            && self.is_confined(program)?
-            && self.heavy()?.is_none_or(|heavy| heavy.programs.contains_key(program)))
-    }
-
-    pub(in crate::rules) fn has_full_account(&mut self, program: &Name) -> Result<bool> {
-        Ok(self.is_crowded()? && self.is_heavy(program)?)
+    pub(in crate::rules) fn standing(&mut self, program: &Name) -> Result<Standing> {
+        let is_crowded = self.is_crowded()?;
+        let standing = match self.books()?.filter(|books| books.burden.bytes() > 0) {
+            Some(books) if books.cut_off.programs.contains(program) => Standing::CutOff,
+            Some(books) if books.heavy.as_ref().is_none_or(|it| it.programs.contains_key(program)) => {
+                if is_crowded {
+                    Standing::Full
+                } else {
+                    Standing::Heavy
+                }
+            }
+            _ => return Ok(Standing::Light),
+        };
+        Ok(if self.is_confined(program)? { standing } else { Standing::Light })
     }
 
     /// They are made only as fast as they run, since each is a copy.
     pub(in crate::rules) fn deferred_events_must_wait(&mut self) -> Result<bool> {
-        let all = self.burden()?.events;
-        let pending = if all > 0 { self.heavy()?.map_or(all, |heavy| heavy.pending) } else { 0 };
+        let pending =
+            self.books()?.map_or(0, |it| it.heavy.as_ref().map_or(it.burden.events, |it| it.pending));
         let must_wait = self.header.pending_events > 0 && pending > self.allowance(1);
         self.ask_for_count(super::CountFor::Room, must_wait);
         Ok(must_wait)
     }
 
-    pub(in crate::rules) fn is_cut_off(&mut self, program: &Name) -> Result<bool> {
-        Ok(!self.cut_off_among([program])?.is_empty())
-    }
-
-    pub(in crate::rules) fn cut_off_among<'p>(
-        &mut self,
-        programs: impl IntoIterator<Item = &'p Name>,
-    ) -> Result<BTreeSet<Name>> {
-        let mut found = BTreeSet::new();
-        if self.keeps_accounts()?
-            && let Some(cut_off) = absent_if_malformed(self.get(&CUT_OFF, &()))?
-        {
-            for program in programs {
-                if cut_off.programs.contains(program) && self.is_confined(program)? {
-                    found.insert(program.clone());
-                }
-            }
-        }
-        Ok(found)
-    }
-
-    /// The program is not told of changes after this seq. It has one failure for all that it misses.
+    /// For a program that is cut off, and is not told of changes after this seq. It has one failure for all that it misses.
     pub(in crate::rules) fn note_miss(&mut self, program: &Name, after: Seq) -> Result<()> {
         mark!("a confined program that is cut off misses a change");
-        let mut cut_off = absent_if_malformed(self.get(&CUT_OFF, &()))?.unwrap_or_default();
-        let listed =
-            self.failures().list_missed_changes(program, cut_off.failures.get(program).copied(), after)?;
-        cut_off.failures.insert(program.clone(), listed);
+        let listed = self.books()?.and_then(|books| books.cut_off.failures.get(program).copied());
+        let listed = self.failures().list_missed_changes(program, listed, after)?;
+        let Some(books) = self.books()? else { return Ok(()) };
+        books.cut_off.failures.insert(program.clone(), listed);
+        let cut_off = books.cut_off.clone();
         self.put(&CUT_OFF, &(), &cut_off);
         Ok(())
     }

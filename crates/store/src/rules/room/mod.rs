@@ -11,6 +11,7 @@ mod waves;
 use tidewell_model::wave::Lack;
 use tidewell_model::{ErrorCode, Millis, limits};
 
+pub(super) use self::accounts::{Books, Standing};
 pub use self::size::{Count, CountFor};
 use super::Edit;
 use crate::format::rows::{OVERDRAWN, Overdrawn};

@@ -9,7 +9,7 @@ use tidewell_model::outbox::Effect;
 use tidewell_model::wave::{DerivedUpdate, Verdict, Wave, Write, needs_share};
 use tidewell_model::{ErrorCode, Name, limits, mark};
 
-use super::CountFor;
+use super::{CountFor, Standing};
 use crate::format::encoded_size;
 use crate::format::rows::Size;
 use crate::part;
@@ -28,14 +28,19 @@ impl Edit<'_, part::Quota> {
     }
 
     /// What begins within the share may take the space to this.
-    pub(super) fn ceiling(&self) -> u64 {
+    fn ceiling(&self) -> u64 {
         self.setting.space_bytes / 8 * 7
+    }
+
+    /// What goes against the share. No backlog does, however large, so none fails a neighbour's runs.
+    fn shared_bytes(&mut self) -> Result<u64> {
+        Ok(self.size()?.counted.saturating_sub(self.burden()?.bytes()))
     }
 
     /// Whether it is confined, and may take on no new work.
     pub(in crate::rules) fn is_over_share(&mut self, program: &Name) -> Result<bool> {
-        let is_over = self.owners_size()?.counted > self.share() && self.is_confined(program)?
-            || self.is_heavy(program)?;
+        let is_over = self.shared_bytes()? > self.share() && self.is_confined(program)?
+            || self.standing(program)? > Standing::Light;
         self.ask_for_count(CountFor::Room, is_over);
         Ok(is_over)
     }
@@ -49,15 +54,6 @@ impl Edit<'_, part::Quota> {
             }
             false => Ok(()),
         }
-    }
-
-    /// Beyond the ceiling, a change is stored once for all confined programs' triggers.
-    pub(in crate::rules) fn is_over_ceiling(&mut self) -> Result<bool> {
-        let Size { counted, written, .. } = self.size()?;
-        let is_due =
-            counted + written > self.ceiling() && written > self.setting.space_bytes - self.ceiling();
-        self.ask_for_count(CountFor::Limit, is_due);
-        Ok(counted > self.ceiling())
     }
 
     /// For a request with a `replyTo`. Nothing waits for the outbox, which the owner cannot delete.
@@ -77,7 +73,7 @@ impl Edit<'_, part::Quota> {
 
     /// By the last count.
     pub fn has_share_for(&mut self, bytes: u64) -> Result<bool> {
-        let counted = self.owners_size()?.counted;
+        let counted = self.shared_bytes()?;
         Ok(counted <= self.share() && counted + bytes <= self.ceiling())
     }
 
@@ -124,24 +120,30 @@ impl Edit<'_, part::Quota> {
         Ok(None)
     }
 
-    /// Whether a program's runs would add to its heavy account. Once it is cut off, any effect may come back as a failure.
+    /// Whether a program's runs would add to its heavy account. Once it is cut off, any effect may come back as a failure,
+    /// and any reply may be of the largest size.
     fn multiplies(&mut self, wave: &Wave, runs: &BTreeMap<usize, Name>, firings: &Firings) -> Result<bool> {
         for program in BTreeSet::from_iter(runs.values()) {
-            if self.is_heavy(program)? {
-                let (is_cut_off, space) = (self.is_cut_off(program)?, self.space());
-                let stays = |effect: &&Effect| {
-                    is_cut_off
-                        || matches!(effect, Effect::Send { target, letter, .. } if target == space && letter.program == *program)
-                };
-                let is_its = |run| runs.get(&run) == Some(program);
-                let effects =
-                    runs.keys().filter(|run| is_its(**run)).flat_map(|run| &wave.handled[*run].effects);
-                let fired =
-                    firings.events(space).filter(|(told, _)| *told == program).map(|(_, weight)| weight);
-                let added: usize = effects.filter(stays).map(encoded_size).chain(fired).sum();
-                if added as i64 > self.growth_of_runs(wave, is_its)?.1 {
-                    return Ok(true);
+            let (standing, space) = (self.standing(program)?, self.space());
+            if standing == Standing::Light {
+                continue;
+            }
+            let staying = |effect: &Effect| match effect {
+                Effect::Send { letter, .. } if standing == Standing::CutOff && letter.reply_to.is_some() => {
+                    limits::DOC_BYTES
                 }
+                Effect::Send { target, letter, .. } if target == space && letter.program == *program => {
+                    encoded_size(effect)
+                }
+                _ if standing == Standing::CutOff => encoded_size(effect),
+                _ => 0,
+            };
+            let is_its = |run| runs.get(&run) == Some(program);
+            let effects = runs.keys().filter(|run| is_its(**run)).flat_map(|run| &wave.handled[*run].effects);
+            let fired = firings.events(space).filter(|(told, _)| *told == program).map(|(_, weight)| weight);
+            if effects.map(staying).chain(fired).sum::<usize>() as i64 > self.growth_of_runs(wave, is_its)?.1
+            {
+                return Ok(true);
             }
         }
         Ok(false)
@@ -149,8 +151,8 @@ impl Edit<'_, part::Quota> {
 
     /// False if what fits by the last count must wait for the next.
     pub(in crate::rules) fn may_risk(&mut self, bytes: u64) -> Result<bool> {
-        let (Size { counted, written, .. }, limit) = (self.owners_size()?, self.setting.space_bytes);
-        let written = written + self.written_bytes() as u64 + bytes;
+        let (counted, limit) = (self.shared_bytes()?, self.setting.space_bytes);
+        let written = self.size()?.written + self.written_bytes() as u64 + bytes;
         let is_risky = counted + written > self.ceiling();
         let is_due = counted + written > self.share() && written > limit / COUNTED_ONE_IN;
         self.ask_for_count(CountFor::Limit, is_due || is_risky);

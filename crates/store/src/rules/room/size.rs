@@ -8,7 +8,7 @@ use tidewell_model::mark;
 use tidewell_model::request::Response;
 use tidewell_model::storage::{Scan, Table};
 
-use super::accounts::Accounts;
+use super::accounts::{Accounts, Books};
 use crate::format::rows::{
     CHANGES, DEFERRED_CHANGES, DEFERRED_TRIGGERS, DEFERRED_TURNS, LOGS, OUTBOX, OVERDRAWN, REQUESTS, SIZE,
     Size,
@@ -26,9 +26,6 @@ const COST_OF_A_ROW: usize = 1_000;
 
 /// A space may write at least this beyond its limit before it has to wait for a count.
 const LEAST_LEAD: u64 = 4 << 20;
-
-/// Accounts stop growing before this. It guards the disk if a great many fill in turn.
-const MOST_LIMITS_EXCUSED: u64 = 4;
 
 /// Why a space is to be counted, the least urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -71,14 +68,20 @@ impl Edit<'_, part::Quota> {
         Ok(self.cache.size.unwrap_or_default())
     }
 
-    /// Without the confined programs' [accounts](super::accounts).
+    /// Without the confined programs' [accounts](super::accounts). They fill at twice the limit beside a full space, and
+    /// half of it more is for what is under way. The rest takes the owner's room, which guards the disk.
     pub(super) fn owners_size(&mut self) -> Result<Size> {
         let (size, burden) = (self.size()?, self.burden()?);
-        let excused = burden.bytes().min(self.setting.space_bytes.saturating_mul(MOST_LIMITS_EXCUSED));
+        let excused = burden.bytes().min((self.setting.space_bytes / 2).saturating_mul(5));
         let counted = size.counted.saturating_sub(excused);
         // Deferred changes beyond the excuse must not wait for themselves.
         let outbox = size.outbox.saturating_sub(excused.saturating_sub(burden.events)).min(counted);
         Ok(Size { counted, outbox, ..size })
+    }
+
+    /// Whether it holds more than its limit, accounts and all.
+    pub(in crate::rules) fn is_over_size(&mut self) -> Result<bool> {
+        Ok(self.size()?.counted > self.setting.space_bytes)
     }
 
     fn set_size(&mut self, size: Size) {
@@ -93,7 +96,7 @@ impl Edit<'_, part::Quota> {
     }
 
     pub(in crate::rules) fn is_full(&mut self) -> Result<bool> {
-        let is_over = self.size()?.counted > self.setting.space_bytes && !self.header.is_being_deleted();
+        let is_over = self.is_over_size()? && !self.header.is_being_deleted();
         self.ask_for_count(CountFor::Room, is_over);
         Ok(is_over && self.owners_size()?.counted > self.setting.space_bytes)
     }
@@ -108,7 +111,7 @@ impl Edit<'_, part::Quota> {
     /// After a restore, the last count says nothing. Events that waited must not fail by it.
     pub(in crate::rules) fn forget_count(&mut self) -> Result<()> {
         let Size { counted, written, .. } = self.size()?;
-        self.end_accounts()?;
+        self.replace_books(Books::default())?;
         self.set_size(Size { written: counted + written, ..Size::default() });
         self.ask_for_count(CountFor::Limit, true);
         Ok(())
@@ -201,7 +204,7 @@ impl Edit<'_, part::Quota> {
                     budget > 0
                 },
             )?;
-            let burden = self.burden_so_far(&mut count.accounts)?;
+            let burden = self.settle(&mut count.accounts)?.0.bytes();
             if count.cursor.is_some() {
                 if had_room && count.bytes.saturating_sub(burden) > limit {
                     // It is full, whatever the rest holds.
@@ -215,7 +218,7 @@ impl Edit<'_, part::Quota> {
         mark!("a space's size has been counted");
         (*self.header.unsaved_growth_mut(), *self.cache.risked_bytes_mut()) = (0, 0);
         if count.bytes <= self.share() {
-            self.end_accounts()?;
+            self.replace_books(Books::default())?;
         }
         self.set_size(Size {
             counted: count.bytes,
