@@ -518,7 +518,9 @@ impl<T> Group<T> {
         };
         let sources = recovery.answers.iter().filter(|(_, answer)| usable(answer));
         let source = sources.max_by_key(|&(&node, it)| {
-            (is_sound(context, node, it), it.record.contents == Contents::Whole, it.record.applied)
+            // Equal copies are asked alike.
+            let is_whole = it.record.contents == Contents::Whole;
+            (is_sound(context, node, it), is_whole, it.record.applied, node.0 ^ recovery.nonce)
         });
         if source.is_some_and(|(_, it)| self.may_hold_orphans(context, &it.record.layout)) {
             return mark!("a copy keeps the rows of a shard that has no other");

@@ -1,21 +1,21 @@
-//! Runs the jobs of the [`Planner`], one at a time. RocksDB compacts nothing by itself.
+//! Runs the jobs of the [`Planner`], on one thread while that keeps up. RocksDB compacts nothing by itself.
 
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender, select};
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 
 use super::Rocks;
 use super::cutter::cutting;
 use super::emptied::Shrinkage;
 use super::file_calls::{compact_files, without_compactions};
-use super::files::bytes_of;
+use super::files::{Stack, bytes_of};
 use super::plan::{Job, Planner};
 use crate::disk::tuning::compaction_lag;
 
@@ -24,23 +24,41 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 const SHRINKING_PER_BATCH: u64 = 16;
 /// The copies of a shard take the same writes, so without chance they would all merge at the same moments.
 const DUE_FILLS: Range<f64> = 0.75..1.0;
+/// Beside the first thread, and on at most half of the cores.
+const MOST_HELPERS: usize = 3;
+/// How many merges the estimate of outdated rows is a mean of.
+const MERGES_IN_ESTIMATE: f64 = 4.0;
 
 pub(super) struct Compaction {
-    /// Held for each job, and by an import that makes way for its files.
-    turn: Mutex<()>,
+    /// Shared by jobs, and held alone by whoever adds or unlinks files below the first level.
+    turn: RwLock<()>,
     /// There is a [`Compactor`], and it has not just failed. Otherwise nobody may wait for it.
     is_working: AtomicBool,
-    /// The bits of the fill at which the next batch is merged.
-    due_fill: AtomicU64,
+    outlook: Mutex<Outlook>,
     wake: Sender<()>,
     woken: Receiver<()>,
 }
 
+/// For the time until the next batch.
+#[derive(Clone, Copy)]
+struct Outlook {
+    due_fill: f64,
+    /// The share of newer runs' bytes that merges have lately freed. It is 0 while rows are only added.
+    outdating: f64,
+    /// A merge has told since the last batch.
+    is_outdating_known: bool,
+}
+
+impl Outlook {
+    fn after_a_batch(outdating: f64) -> Self {
+        Self { due_fill: rand::random_range(DUE_FILLS), outdating, is_outdating_known: false }
+    }
+}
+
 impl Default for Compaction {
     fn default() -> Self {
-        let (wake, woken) = crossbeam_channel::bounded(1);
-        let due_fill = rand::random_range(DUE_FILLS).to_bits().into();
-        Self { turn: Mutex::default(), is_working: false.into(), due_fill, wake, woken }
+        let ((wake, woken), outlook) = (crossbeam_channel::bounded(1), Outlook::after_a_batch(1.0).into());
+        Self { turn: RwLock::default(), is_working: false.into(), outlook, wake, woken }
     }
 }
 
@@ -58,8 +76,8 @@ impl Compaction {
         self.wake.try_send(()).ok();
     }
 
-    pub fn take_turn(&self) -> MutexGuard<'_, ()> {
-        self.turn.lock()
+    pub fn take_turn(&self) -> RwLockWriteGuard<'_, ()> {
+        self.turn.write()
     }
 }
 
@@ -123,31 +141,61 @@ impl Rocks {
     fn compact_once(&self) -> Result<(), String> {
         let tidied = [self.settle(), self.run_all(|it| it.dropping(self.oldest_read())), self.shrink()];
         if self.is_batch_due() {
-            self.compaction.due_fill.store(rand::random_range(DUE_FILLS).to_bits(), Relaxed);
-            self.run(self.plan(|it| it.batch()))?;
+            let outdating = self.outlook().outdating;
+            *self.compaction.outlook.lock() = Outlook::after_a_batch(outdating);
+            self.merge_batch()?;
         }
         tidied.into_iter().collect()
     }
 
-    pub(super) fn is_batch_due(&self) -> bool {
-        self.plan(|it| it.fill()) >= f64::from_bits(self.compaction.due_fill.load(Relaxed))
+    fn outlook(&self) -> Outlook {
+        *self.compaction.outlook.lock()
+    }
+
+    fn is_batch_due(&self) -> bool {
+        self.plan(|it| it.fill()) >= self.outlook().due_fill
+    }
+
+    fn merge_batch(&self) -> Result<(), String> {
+        let Some(job) = self.plan(|it| it.batch()) else { return Ok(()) };
+        let result = self.run_one(&job, self.helpers());
+        self.measure_headroom();
+        result
     }
 
     fn settle(&self) -> Result<(), String> {
         self.run_all(|it| it.settling(compaction_lag(it.fill()) > 0.0))
     }
 
+    /// Merges the stacks that waste disk, and then those that waste reads.
     fn shrink(&self) -> Result<(), String> {
         let mut spent = 0;
-        while let jobs @ [_, ..] = &self.plan(|it| it.shrinking())[..] {
-            let files = self.files();
-            if spent > SHRINKING_PER_BATCH * bytes_of(&files.new) && self.is_batch_due() {
-                break;
+        while spent <= SHRINKING_PER_BATCH * bytes_of(&self.files().new) || !self.is_batch_due() {
+            let Outlook { outdating, is_outdating_known, .. } = self.outlook();
+            let step = self.plan(|planner| {
+                let bloated = planner.bloated(if is_outdating_known { outdating } else { 1.0 });
+                let stack = bloated.or_else(|| planner.ended())?;
+                let tells = bloated.is_some() && planner.splitting(stack).is_none();
+                Some((planner.whole(stack), stack.clone(), tells))
+            });
+            let Some((jobs, stack, tells)) = step else { break };
+            self.run(&jobs)?;
+            spent += stack.bytes;
+            if tells {
+                self.note_merged(&stack);
             }
-            spent += jobs.iter().map(|job| job.bytes).sum::<u64>();
-            self.run(jobs)?;
         }
         Ok(())
+    }
+
+    fn note_merged(&self, old: &Stack) {
+        let (files, after) = (self.files(), [&old.last[..], &[0]].concat());
+        let left =
+            files.stacks.iter().filter(|it| it.overlaps(&old.first[..]..&after[..])).map(|it| it.bytes);
+        let share = old.bytes.saturating_sub(left.sum()) as f64 / old.newer_bytes().max(1) as f64;
+        let outlook = &mut *self.compaction.outlook.lock();
+        outlook.outdating += (share.min(1.0) - outlook.outdating) / MERGES_IN_ESTIMATE;
+        outlook.is_outdating_known = true;
     }
 
     /// Merges all that has been written to these keys into the last level, which leaves out what was replaced or deleted.
@@ -156,7 +204,7 @@ impl Rocks {
         let newest = self.files().new.last().map(|file| file.name.clone());
         while self.files().new.iter().any(|file| Some(&file.name) == newest.as_ref()) {
             self.settle()?;
-            self.run(self.plan(|it| it.batch()))?;
+            self.merge_batch()?;
         }
         let mut from = keys.start.to_vec();
         loop {
@@ -171,7 +219,7 @@ impl Rocks {
                 )
             });
             let Some((jobs, next)) = step else { return Ok(()) };
-            self.run(jobs)?;
+            self.run(&jobs)?;
             from = next;
             if self.is_batch_due() {
                 self.compact_once()?;
@@ -190,24 +238,44 @@ impl Rocks {
         Ok(())
     }
 
-    /// Tries them all.
-    fn run(&self, jobs: impl IntoIterator<Item = impl std::borrow::Borrow<Job>>) -> Result<(), String> {
-        let results = jobs.into_iter().map(|job| {
-            let turn = self.compaction.take_turn();
-            let result = self.run_in_turn(job.borrow(), &turn);
-            MutexGuard::unlock_fair(turn);
-            result
+    /// How many more threads may work now. Their jobs together are no larger than a batch, for which there is room.
+    fn helpers(&self) -> usize {
+        let (fill, limits) = self.plan(|it| (it.fill(), it.limits));
+        if compaction_lag(fill) == 0.0 {
+            return 0;
+        }
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        MOST_HELPERS
+            .min(cores.saturating_sub(1) / 2)
+            .min((limits.batch_bytes / limits.stack_bytes()) as usize)
+    }
+
+    /// Tries them all. No two may share a file, or keys of a level.
+    fn run(&self, jobs: &[Job]) -> Result<(), String> {
+        let left = Mutex::new(jobs.iter());
+        let work = || {
+            let results = std::iter::from_fn(|| left.lock().next()).map(|job| self.run_one(job, 0));
+            results.fold(Ok(()), Result::and)
+        };
+        let result = std::thread::scope(|scope| {
+            let helpers = Vec::from_iter((1..jobs.len()).take(self.helpers()).map(|_| scope.spawn(work)));
+            let own = work();
+            helpers.into_iter().map(|it| it.join().expect("a compaction has panicked")).fold(own, Result::and)
         });
-        let result = results.fold(Ok(()), Result::and);
         self.measure_headroom();
         result
     }
 
-    pub(super) fn run_in_turn(&self, job: &Job, _turn: &MutexGuard<'_, ()>) -> Result<(), String> {
+    fn run_one(&self, job: &Job, helpers: usize) -> Result<(), String> {
+        let _turn = self.compaction.turn.read();
+        self.run_in_turn(job, helpers)
+    }
+
+    pub(super) fn run_in_turn(&self, job: &Job, helpers: usize) -> Result<(), String> {
         self.check_for_fatal_error()?;
         let borders = if job.is_move { Vec::new() } else { self.borders() };
         let cuts = [&job.cuts[..], &borders, &self.expected.cuts()].concat();
-        let result = cutting(&cuts, self.leisure.start_job(), || compact_files(&self.db, job));
+        let result = cutting(cuts, &self.leisure, || compact_files(&self.db, job, helpers as u32));
         match result {
             // Its files have been merged or dropped since it was planned.
             Err(error) if error.contains("does not exist") && !self.has_all(&job.files) => Ok(()),

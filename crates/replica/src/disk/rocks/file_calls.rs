@@ -30,8 +30,8 @@ pub fn checked(call: impl FnOnce(*mut *mut c_char)) -> Result<(), String> {
     }
 }
 
-/// On this thread. RocksDB adds any file that the job must not leave out.
-pub fn compact_files(db: &DB, job: &Job) -> Result<(), String> {
+/// On this thread and up to `helpers` more. RocksDB adds any file that the job must not leave out.
+pub fn compact_files(db: &DB, job: &Job, helpers: u32) -> Result<(), String> {
     let names: Result<Vec<_>, _> = job.files.iter().map(|name| CString::new(&**name)).collect();
     let names = names.map_err(|it| it.to_string())?;
     let starts = Vec::from_iter(names.iter().map(|name| name.as_ptr()));
@@ -39,6 +39,7 @@ pub fn compact_files(db: &DB, job: &Job) -> Result<(), String> {
     checked(|error| unsafe {
         let options = ffi::rocksdb_compaction_options_create();
         ffi::rocksdb_compaction_options_set_output_file_size_limit(options, job.file_bytes);
+        ffi::rocksdb_compaction_options_set_max_subcompactions(options, 1 + helpers);
         ffi::rocksdb_compaction_options_set_allow_trivial_move(options, job.is_move.into());
         ffi::rocksdb_compact_files(
             db.as_raw_ptr(),

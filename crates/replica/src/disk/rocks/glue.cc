@@ -31,42 +31,50 @@ struct rocksdb_sstfilewriter_t {
 
 // See cutter.rs.
 
-using EndsFile = bool (*)(const char* last, size_t last_length, const char* next, size_t next_length, uint64_t bytes);
+struct CutterCalls {
+  void* (*create)();
+  bool (*ends_file)(void* cutter, const char* last, size_t last_length, const char* next, size_t next_length,
+                    uint64_t bytes);
+  void (*destroy)(void* cutter);
+};
 
 namespace {
 
 struct Cutter : SstPartitioner {
-  explicit Cutter(EndsFile ends_file) : ends_file(ends_file) {}
+  explicit Cutter(CutterCalls calls) : calls(calls), cutter(calls.create()) {}
+
+  ~Cutter() override { calls.destroy(cutter); }
 
   const char* Name() const override { return "tidewell.cutter"; }
 
   PartitionerResult ShouldPartition(const PartitionerRequest& at) override {
     const Slice &last = *at.prev_user_key, &next = *at.current_user_key;
-    bool ends = ends_file(last.data(), last.size(), next.data(), next.size(), at.current_output_file_size);
+    bool ends = calls.ends_file(cutter, last.data(), last.size(), next.data(), next.size(), at.current_output_file_size);
     return ends ? kRequired : kNotRequired;
   }
 
   bool CanDoTrivialMove(const Slice&, const Slice&) override { return true; }
 
-  EndsFile ends_file;
+  const CutterCalls calls;
+  void* const cutter;
 };
 
 struct Cutters : SstPartitionerFactory {
-  explicit Cutters(EndsFile ends_file) : ends_file(ends_file) {}
+  explicit Cutters(CutterCalls calls) : calls(calls) {}
 
   const char* Name() const override { return "tidewell.cutter"; }
 
   std::unique_ptr<SstPartitioner> CreatePartitioner(const SstPartitioner::Context&) const override {
-    return std::make_unique<Cutter>(ends_file);
+    return std::make_unique<Cutter>(calls);
   }
 
-  EndsFile ends_file;
+  const CutterCalls calls;
 };
 
 }  // namespace
 
-extern "C" void tidewell_set_cutter(rocksdb_options_t* options, EndsFile ends_file) {
-  options->rep.sst_partitioner_factory = std::make_shared<Cutters>(ends_file);
+extern "C" void tidewell_set_cutter(rocksdb_options_t* options, CutterCalls calls) {
+  options->rep.sst_partitioner_factory = std::make_shared<Cutters>(calls);
 }
 
 // See files.rs.

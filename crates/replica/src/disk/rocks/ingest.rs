@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{Mutex, RwLockWriteGuard};
 use tidewell_model::storage::{HashRange, Period, Table};
 
 use super::borders::borders_of;
@@ -114,7 +114,7 @@ impl Ingestion<'_> {
             if is_worth_a_remedy {
                 let cuts = rocks
                     .plan(|it| Vec::from_iter(it.files.all().filter(spans_it).map(|file| it.in_place(file))));
-                cuts.iter().for_each(|job| drop(rocks.run_in_turn(job, &turn)));
+                cuts.iter().for_each(|job| drop(rocks.run_in_turn(job, 0)));
             }
             self.add(&run.files, true, &turn)
         };
@@ -128,7 +128,7 @@ impl Ingestion<'_> {
         &self,
         files: &[(PathBuf, u64)],
         is_only_at_the_bottom: bool,
-        _turn: &MutexGuard<'_, ()>,
+        _turn: &RwLockWriteGuard<'_, ()>,
     ) -> Result<bool, String> {
         let _adding = self.rocks.expected.adding.lock();
         if !self.is_expected() {

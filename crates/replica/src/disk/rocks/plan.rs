@@ -23,7 +23,6 @@ const QUIET_FILES: u64 = 3 * BATCH_FILES as u64;
 #[derive(Debug)]
 pub struct Job {
     pub files: Vec<String>,
-    pub bytes: u64,
     pub level: i32,
     /// The files only change their level.
     pub is_move: bool,
@@ -89,19 +88,18 @@ impl Planner<'_> {
         self.files.stacks.iter().filter(is_due).flat_map(|stack| self.whole(stack)).collect()
     }
 
-    /// The merge that may free most for its size, if outdated rows may take more of the disk than it can spare.
-    /// Otherwise one that spares reads.
-    pub fn shrinking(&self) -> Vec<Job> {
+    /// The stack whose merge may free most for its size, if outdated rows take more of the disk than it can spare.
+    /// `outdating` is the share of newer runs' bytes that hide older ones.
+    pub fn bloated(&self, outdating: f64) -> Option<&Stack> {
         // A period's rows are not written over.
         let stacks = || self.files.stacks.iter().filter(|stack| !is_of_a_period(&stack.first));
         let (bytes, newer) = stacks().fold((0, 0), |sums, it| (sums.0 + it.bytes, sums.1 + it.newer_bytes()));
         let best = stacks().max_by_key(|stack| (stack.newer_bytes() << 16) / stack.bytes.max(1));
-        let best = best.filter(|_| newer > self.limits.outdated_bytes(bytes));
-        best.or_else(|| self.ended()).map_or(Vec::new(), |it| self.whole(it))
+        best.filter(|_| outdating * newer as f64 > self.limits.outdated_bytes(bytes) as f64)
     }
 
     /// A stack of a period that gets no more rows. A look for a new key asks each of its runs.
-    fn ended(&self) -> Option<&Stack> {
+    pub fn ended(&self) -> Option<&Stack> {
         let now = self.files.all().map(|file| file.sequence).max()?;
         let has_ended = |stack: &&Stack| stack.files.iter().all(|file| file.sequence + QUIET_FILES < now);
         self.files
@@ -142,7 +140,6 @@ impl Planner<'_> {
         let (files, file_bytes) = (files.iter().map(|it| it.name.clone()).collect(), bytes / parts * 9 / 8);
         Job {
             files,
-            bytes,
             level,
             is_move: false,
             cuts: Vec::new(),

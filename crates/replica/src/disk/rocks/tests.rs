@@ -563,3 +563,26 @@ fn a_hurried_read_gives_up_on_a_row_that_is_only_on_the_disk_and_blames_no_file(
     assert_eq!(rocks.bad_file(), None);
     assert!((0..100).all(|row| read(row).unwrap().is_some()));
 }
+
+#[test]
+fn a_tight_disk_has_overwritten_rows_merged_away_and_added_ones_left_alone() {
+    for overwrites in [true, false] {
+        let dir = tempfile::tempdir().unwrap();
+        let rocks = open(dir.path());
+        rocks.note_free_disk(64 << 20);
+        write_noise(&rocks, (0..500).map(|row| 2 * row));
+        assert!(rocks.rewrite());
+        let before = rocks.files();
+        write_noise(&rocks, (0..500).map(|row| 2 * row + u64::from(!overwrites)));
+        let _compactor = Compactor::start(&rocks).unwrap();
+        let is_done = |it: &plan::Planner<'_>| it.files.new.is_empty() && it.settling(false).is_empty();
+        let is_lean = || rocks.plan(|it| it.bloated(if overwrites { 1.0 } else { 0.0 }).is_none());
+        wait_until("the batch has settled", || rocks.plan(is_done) && is_lean());
+        // Time for needless merges. The right outcome does not depend on it.
+        std::thread::sleep(Duration::from_millis(500));
+        let after = rocks.files();
+        let kept = before.all().filter(|old| after.all().any(|it| it.name == old.name));
+        let kept_percent = 100 * files::bytes_of(kept) / files::bytes_of(before.all());
+        assert_eq!(kept_percent > 70, !overwrites, "{kept_percent}%");
+    }
+}
