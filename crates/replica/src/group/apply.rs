@@ -61,21 +61,7 @@ impl<T> Group<T> {
         }
     }
 
-    /// A trial: while `TIDEWELL_TRIAL_LATE` is set, followers apply five times a second, in every other four seconds.
-    pub(super) fn applies_later(&mut self, context: &Context<T>) -> bool {
-        static IS_ON: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var_os("TIDEWELL_TRIAL_LATE").is_some());
-        let is_on = *IS_ON && std::time::UNIX_EPOCH.elapsed().is_ok_and(|it| it.as_secs() / 4 % 2 == 1);
-        let follows = self.is_active() && self.raft.state == StateRole::Follower && self.id != CONTROL_GROUP;
-        if is_on && follows && context.now < self.retention.apply_at {
-            return true;
-        }
-        // Groups take turns.
-        self.retention.apply_at = context.now + 200 - (context.now + 37 * self.id) % 200;
-        false
-    }
-
-    pub(super) fn can_apply(&self, context: &Context<T>) -> bool {
+    fn can_apply(&self, context: &Context<T>) -> bool {
         let (log, applied) = (&self.raft.raft_log, self.record.applied.index);
         self.record.has_state()
             && applied < log.committed

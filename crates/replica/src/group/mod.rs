@@ -216,12 +216,6 @@ impl<T> Group<T> {
     }
 
     pub fn tick(&mut self, context: &mut Context<T>, is_beat: bool) {
-        if context.now >= self.retention.apply_at
-            && self.can_apply(context)
-            && self.has_room_to_apply(context)
-        {
-            self.mark_dirty(context);
-        }
         match self.quiet_until {
             Some(until) if context.now < until && !(self.leadership.is_some() && context.strain.is_full) => {
                 return;
@@ -243,7 +237,7 @@ impl<T> Group<T> {
         // A split's child joins the round unmarked, and must not queue itself for the next at every turn.
         self.dirty = true;
         self.propose_writes(context, false);
-        let has_more = self.has_room_to_apply(context) && !self.applies_later(context) && self.apply(context);
+        let has_more = self.has_room_to_apply(context) && self.apply(context);
         self.advance_leadership(context);
         self.advance_recovery(context);
         self.advance_readiness(context.me());

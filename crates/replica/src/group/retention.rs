@@ -51,7 +51,6 @@ pub(super) struct Retention {
     /// All members have the entries up to here, as far as its leader has said.
     pub held_by_members: u64,
     pub followers: Followers,
-    pub apply_at: Millis,
 }
 
 impl Retention {
