@@ -250,10 +250,9 @@ impl Node {
         let threads = if self.options.role.executes() { self.lane_count() } else { 0 };
         let eighth = self.memory().1 / 8;
         Sandbox::new(tidewell_sandbox::Config {
-            secret: self.secrets.random_seed(),
-            threads,
             code_cache_bytes: eighth + self.options.code_memory.as_u64() as usize,
             paused_bytes: 3 * eighth - self.trail_bytes(),
+            ..tidewell_sandbox::Config::new(self.secrets.random_seed(), threads)
         })
     }
 

@@ -1,5 +1,6 @@
 //! What one run costs, clean state included: `cargo bench -p tidewell-sandbox [-- CASE]`.
 //! With `-- FILE SOURCES HANDLER...` it times handlers of that program, in that many variants.
+//! `COMPILING=never` times the interpreter alone. `WARM_S=3` first runs each handler for that many seconds.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -14,14 +15,14 @@ use tidewell_model::program::Code;
 use tidewell_model::run::{Blocked, Entry, Host, ListQuery, RunSpec, Runner, Step};
 use tidewell_model::wave::DerivedValue;
 use tidewell_model::{DocId, Json, Name};
-use tidewell_sandbox::{Config, Sandbox};
+use tidewell_sandbox::{Compiling, Config, Sandbox};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const SOURCES: usize = 5000;
-const ROUNDS: usize = 49;
-const ROUND: Duration = Duration::from_millis(20);
+const ROUNDS: usize = 249;
+const ROUND: Duration = Duration::from_millis(2);
 
 /// The handler or derived value in `small.ts`, how many sources take turns, and how many threads run.
 const CASES: [(&str, usize, usize); 9] = [
@@ -39,7 +40,12 @@ const CASES: [(&str, usize, usize); 9] = [
 fn main() -> anyhow::Result<()> {
     let arguments = Vec::from_iter(env::args().skip(1).filter(|argument| !argument.starts_with('-')));
     let start = Instant::now();
-    let sandbox = Sandbox::new(Config { code_cache_bytes: 16 << 30, ..Config::new([0; 32], 8) })?;
+    let compiling = if env::var("COMPILING").is_ok_and(|it| it == "never") {
+        Compiling::Never
+    } else {
+        Compiling::WhenHot
+    };
+    let sandbox = Sandbox::new(Config { code_cache_bytes: 16 << 30, compiling, ..Config::new([0; 32], 8) })?;
     if let [file, sources, handlers @ ..] = &arguments[..] {
         return time_program(&sandbox, &fs::read_to_string(file)?, sources.parse()?, handlers);
     }
@@ -106,6 +112,11 @@ fn measure(sandbox: &Sandbox, codes: &[Arc<Code>], entry: &str, first: usize) ->
         assert!(matches!(&step, Step::Finished(output) if output.outcome.is_ok()), "{step:?}");
     };
     codes.iter().for_each(|_| run());
+    let warm_at = Instant::now()
+        + Duration::from_secs(env::var("WARM_S").map_or(0, |it| it.parse().expect("a number")));
+    while Instant::now() < warm_at {
+        run();
+    }
     let round = |_| {
         let (start, cpu_before, mut runs) = (Instant::now(), cpu_time(), 0);
         while start.elapsed() < ROUND {

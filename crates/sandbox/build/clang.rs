@@ -7,7 +7,7 @@ use std::{env, fs, thread};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::abi::{self, Call, Library, Tag};
+use crate::abi::{self, Call, Hold, Library, Place, StepKind, Tag};
 use crate::{libraries, patches, short_cuts};
 
 const TOOLS: &str = "the sandbox is built with clang and wasi-libc; on Debian or Ubuntu run: \
@@ -43,9 +43,8 @@ pub fn build_guest(out: &Path) -> Result<Vec<u8>> {
     };
     let objects: Vec<PathBuf> = thread::scope(|scope| {
         let jobs = [
-            scope.spawn(|| compile("guest/glue.c".into(), &[])),
+            scope.spawn(|| compile("guest/glue.c".into(), &["-Iguest"])),
             scope.spawn(|| compile("guest/memory.c".into(), &["-fno-builtin"])),
-            scope.spawn(|| compile(out.join("patched_libregexp.c"), &["-Iguest"])),
             scope.spawn(|| compile(engine.join("libunicode.c"), &[])),
             scope.spawn(|| compile(engine.join("dtoa.c"), &[])),
         ];
@@ -55,7 +54,7 @@ pub fn build_guest(out: &Path) -> Result<Vec<u8>> {
     let wasm = out.join("guest.wasm");
     let mut link = Command::new(clang);
     link.args(["--target=wasm32-wasi", "-mexec-model=reactor"]).args(objects).arg("-o").arg(&wasm);
-    link.arg("-Wl,--stack-first,--strip-debug,--export=__stack_pointer");
+    link.arg("-Wl,--stack-first,--strip-debug,--export=__stack_pointer,--export=heat,--export-table,--growable-table");
     link.arg(format!("-Wl,-z,stack-size={}", abi::CARD_TABLE_BYTES + abi::STACK_BYTES));
     link.arg(format!("-Wl,--initial-memory={}", abi::INITIAL_MEMORY_BYTES));
     link.arg(format!("-Wl,--max-memory={}", abi::MAX_MEMORY_BYTES));
@@ -91,7 +90,20 @@ fn header() -> Result<String> {
         writeln!(text, "#define Call{call:?} {}", call as u8)?;
         write!(prelude, "{call:?}:{},", call as u8)?;
     }
+    for &kind in StepKind::ALL {
+        writeln!(text, "#define Step{kind:?} {}", kind as u8)?;
+    }
+    for &place in Place::ALL {
+        writeln!(text, "#define Place{place:?} {}", place as u8)?;
+    }
+    for &hold in Hold::ALL {
+        writeln!(text, "#define Hold{hold:?} {}", hold as u8)?;
+    }
+    writeln!(text, "#define STEP_BYTES {}", abi::STEP_BYTES)?;
+    writeln!(text, "#define MADE_TEXT_BYTES {}", abi::MADE_TEXT_BYTES)?;
+    writeln!(text, "#define HEAT_ENTRIES {}", abi::HEAT_ENTRIES)?;
     writeln!(text, "#define STACK_BYTES {}", abi::STACK_BYTES)?;
+    writeln!(text, "#define STACK_SLACK {}", abi::STACK_SLACK)?;
     writeln!(text, "#define SHAPE_SLOTS {}", abi::SHAPE_SLOTS)?;
     writeln!(text, "#define VALUE_NESTING {}", abi::VALUE_NESTING)?;
     writeln!(text, "#define MODULE_NAME {:?}", abi::MODULE_NAME)?;

@@ -7,8 +7,8 @@ use std::fs;
 
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
-use wasm_encoder::{BlockType, BranchHint, BranchHints, CodeSection, InstructionSink, MemArg, RawSection};
-use wasmparser::{CodeSectionReader, Operator, Parser, Payload, Validator};
+use wasm_encoder::{CodeSection, InstructionSink, MemArg, RawSection};
+use wasmparser::{CodeSectionReader, Operator, Parser, Payload};
 use wasmtime::{Caller, Linker, Module, Store};
 
 use crate::abi::{CARD_TABLE_BYTES, Call, STACK_BYTES, Tag};
@@ -28,44 +28,39 @@ pub fn with_probes(wasm: &[u8]) -> Result<Vec<u8>> {
         assert!(block.number < PROBES.len());
         let place = MemArg { offset: (PROBES.start + block.number) as u64, align: 0, memory_index: 0 };
         InstructionSink::new(code).i32_const(0).i32_const(1).i32_store8(place);
-        None
     })
 }
 
-/// A hint can only make a branch's target cold, so each such block gets a branch, which compiles to nothing.
-pub fn with_hints(wasm: &[u8], reached: &[u8]) -> Result<Vec<u8>> {
+/// Each block that was not reached gets a `nop`, which the barrier's pass turns into a hint.
+pub fn with_nops(wasm: &[u8], reached: &[u8]) -> Result<Vec<u8>> {
     rewrite(wasm, |block, code| {
-        (reached[block.first_of_function] > reached[block.number]).then(|| {
-            InstructionSink::new(code).block(BlockType::Empty).i32_const(1);
-            let unlikely = BranchHint { branch_func_offset: code.len() as u32, branch_hint_value: 0 };
-            InstructionSink::new(code).br_if(0).unreachable().end();
-            unlikely
-        })
+        if reached[block.first_of_function] > reached[block.number] {
+            InstructionSink::new(code).nop();
+        }
     })
 }
 
 /// `start` may add code to the start of each block.
-fn rewrite(wasm: &[u8], start: impl Fn(Block, &mut Vec<u8>) -> Option<BranchHint>) -> Result<Vec<u8>> {
-    let functions = Validator::new().validate_all(wasm)?.as_ref().function_count();
+fn rewrite(wasm: &[u8], start: impl Fn(Block, &mut Vec<u8>)) -> Result<Vec<u8>> {
     let (mut module, mut number) = (wasm_encoder::Module::new(), 0);
     for payload in Parser::new(0).parse_all(wasm) {
         let payload = payload?;
         let Some((id, range)) = payload.as_section() else { continue };
-        let Payload::CodeSectionStart { count, .. } = payload else {
+        let Payload::CodeSectionStart { .. } = payload else {
             module.section(&RawSection { id, data: &wasm[range] });
             continue;
         };
-        let (mut section, mut hints) = (CodeSection::new(), BranchHints::new());
+        let mut section = CodeSection::new();
         let bodies =
             CodeSectionReader::new(wasmparser::BinaryReader::new(&wasm[range.clone()], range.start))?;
-        for (function, body) in (functions - count..).zip(bodies) {
+        for body in bodies {
             let (body, first_of_function) = (body?, number);
             let mut operators = body.get_operators_reader()?;
             let mut code = wasm[body.range().start..operators.original_position()].to_vec();
-            let (mut own_hints, mut starts_block) = (Vec::new(), true);
+            let mut starts_block = true;
             while !operators.eof() {
                 if starts_block {
-                    own_hints.extend(start(Block { number, first_of_function }, &mut code));
+                    start(Block { number, first_of_function }, &mut code);
                     number += 1;
                 }
                 use Operator::{BrIf, Else, End, If, Loop};
@@ -74,9 +69,8 @@ fn rewrite(wasm: &[u8], start: impl Fn(Block, &mut Vec<u8>) -> Option<BranchHint
                 code.extend(&wasm[at..operators.original_position()]);
             }
             section.raw(&code);
-            hints.function_hints(function, own_hints);
         }
-        module.section(&hints).section(&section);
+        module.section(&section);
     }
     Ok(module.finish())
 }

@@ -3,13 +3,16 @@
 
 #[path = "../src/abi.rs"]
 mod abi;
+#[path = "../src/hot/barrier.rs"]
 mod barrier;
 mod clang;
 mod cold_blocks;
 mod corrections;
+mod initialised;
 mod libraries;
 mod patches;
 mod short_cuts;
+mod tiers;
 
 use std::path::PathBuf;
 use std::{env, fs};
@@ -24,8 +27,8 @@ fn main() -> Result<()> {
     let module = compile_quickly(&cold_blocks::with_probes(&wasm)?)?;
     let image = initialised_memory(&module).context("initialising the engine")?;
     libraries::compile(&module, &out)?;
-    let wasm = barrier::rewrite(&wasm, &image)?;
-    let wasm = cold_blocks::with_hints(&wasm, &cold_blocks::rehearse(&module).context("rehearsing a run")?)?;
+    let wasm = cold_blocks::with_nops(&wasm, &cold_blocks::rehearse(&module).context("rehearsing a run")?)?;
+    let wasm = barrier::with_marks(&initialised::rewrite(&wasm, &image)?)?;
     Ok(fs::write(out.join("guest.cwasm"), precompile(&wasm)?)?)
 }
 

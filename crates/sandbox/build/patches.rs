@@ -1,8 +1,8 @@
-//! The changes to the engine's source: those of `corrections/` and `short_cuts.rs`, and the hooks of `guest/names.h`.
+//! The changes to the engine's source: those of `corrections/`, `short_cuts.rs` and `tiers.rs`, and the hooks of `guest/names.h`.
 
 use anyhow::{Result, bail, ensure};
 
-use crate::{corrections, short_cuts};
+use crate::{corrections, short_cuts, tiers};
 
 /// `Date` asks the host for the time.
 const CLOCK: &[(&str, &str)] = &[
@@ -68,7 +68,7 @@ pub fn apply(source: String) -> Result<String> {
     let mut source = corrections::ALL
         .iter()
         .copied()
-        .chain([CLOCK, GLOBALS, ELEMENTS, short_cuts::ENGINE])
+        .chain([CLOCK, GLOBALS, ELEMENTS, short_cuts::ENGINE, tiers::ENGINE])
         .try_fold(source, replace)?;
     for (member, added) in MEMBERS {
         source.insert_str(only_place(&source, member)?, added);

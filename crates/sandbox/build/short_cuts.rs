@@ -23,6 +23,15 @@ pub const REPLACED: &[&str] = &[
     "js_new_string8_len",
     "js_string_concat",
     "js_compile_regexp",
+    "JS_EvalObject",
+    "JS_TryGetPropertyInt64",
+    "js_array_cmp_generic",
+    "JS_IsInstanceOf",
+    "JS_DefineObjectName",
+    "js_for_of_start",
+    "JS_ToStringCheckObject",
+    "JS_ToString",
+    "JS_ToInt32Clamp",
     "js_regexp_get_flags",
     "js_regexp_test",
     "js_regexp_exec",
@@ -41,7 +50,7 @@ pub const ENGINE: &[(&str, &str)] = &[
     (
         "ret_val = JS_CallInternal(ctx, call_argv[-1], call_argv[-2],\n",
         "if (JS_IsObject(call_argv[-1]) && JS_VALUE_GET_OBJ(call_argv[-1])->class_id == JS_CLASS_C_FUNCTION)
-            ret_val = call_built_in(call_argv[-1], call_argv[-2], call_argc, call_argv);
+            ret_val = call_uncompiled(call_argv[-1], call_argv[-2], JS_UNDEFINED, call_argc, call_argv);
         else $0",
     ),
     // With a second way into the interpreter's loop, WebAssembly needs another loop and another dispatch around it.
@@ -108,12 +117,14 @@ pub const ENGINE: &[(&str, &str)] = &[
         "static void js_arena_init(JSRuntime *rt)",
         "static JSRuntime only_runtime;
         static int define_field(JSContext *, JSValueConst, JSAtom, JSValue, int);
+        static bool has_flags(JSValueConst, JSValueConst);
         static JSValue iso_date(JSContext *, const int *);
-        static inline JSValue call_built_in(JSValueConst, JSValueConst, int, JSValueConst *);
+        static JSValue call_uncompiled(JSValueConst, JSValueConst, JSValueConst, int, JSValueConst *);
         static inline bool find_string_method(JSAtom, JSValue *);
         static JSValue stringify_plainly(JSValueConst), parse_plainly(const char *, size_t);
         $0",
     ),
+    ("if (JS_IsUndefined(flags1)) {\n            bc = js_dup(", "if (JS_IsUndefined(flags1) || has_flags(pat, flags1)) { bc = js_dup("),
     ("uint8_t is_HTMLDDA : 1;", "$0 uint8_t frameless : 7;"),
     ("p->is_HTMLDDA = 0;", "$0 p->frameless = 0;"),
     ("uint32_t prop_hash_seed : 31;", "uint32_t is_kept : 1, prop_hash_seed : 30; JSShape *successor;"),
@@ -153,6 +164,11 @@ pub const REGEXP: &[(&str, &str)] = &[
     ("pc = pc + (int)val;\n                }", "$0 SPLIT_SHORT_CUTS"),
     (
         "ret = lre_exec_backtrack(s, capture, bc_buf + RE_HEADER_LEN, cptr);",
-        "ret = lre_exec_backtrack(s, capture, past_needless_search(bc_buf + RE_HEADER_LEN, re_flags), cptr);",
+        "if ((ret = match_if_compiled(s, capture, bc_buf, cptr)) > 1)
+            ret = lre_exec_backtrack(s, capture, past_needless_search(bc_buf + RE_HEADER_LEN, re_flags), cptr);",
     ),
+    // These are for guest/hot/pattern_stencils.h.
+    ("static int lre_poll_timeout(", "static inline int match_if_compiled(REExecContext *, uint8_t **, const uint8_t *, const uint8_t *);\n$0"),
+    ("#define RE_HEADER_LEN 8", "#define RE_HEADER_TIERS 8\n#define RE_HEADER_LEN 16"),
+    ("dbuf_put_u32(&s->byte_code, 0); /* bytecode length */", "$0 dbuf_put_u64(&s->byte_code, 0);"),
 ];

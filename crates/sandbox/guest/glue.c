@@ -5,6 +5,7 @@
 
 #include "quickjs.h"
 
+#include "abi.h"
 #include "names.h"
 #include "spelt.h"
 
@@ -14,8 +15,7 @@ static JSValue js_bytecode_autoinit(JSContext *, JSObject *, JSAtom, void *);
 #define js_bytecode_autoinit(...) engine_bytecode_autoinit(__VA_ARGS__)
 #include "patched_quickjs.c"
 #undef js_bytecode_autoinit
-
-#include "abi.h"
+#include "patched_libregexp.c"
 
 static JSRuntime *const rt = &only_runtime;
 static JSContext *ctx;
@@ -91,6 +91,12 @@ static size_t exchange(int call, const void *arguments, size_t length) {
 
 #include "last_match.h"
 #include "lazy.h"
+#include "hot/frames.h"
+#include "hot/operations.h"
+#include "hot/stencils.h"
+#include "hot/steps.h"
+#include "hot/pattern_stencils.h"
+#include "hot/pattern_steps.h"
 
 // The host answers this with a trap, so no catch or finally block runs.
 static void report_stack(void) {
@@ -159,13 +165,21 @@ static JSValue encode_utf8(JSContext *realm, JSValueConst this, int count, JSVal
     return bytes;
 }
 
+// For a hook that may be told that the stack has run out.
+static JSValue call_with_reserve(int hook, int count, JSValue *arguments) {
+    JSStackFrame none = {0}, *frame = rt->current_stack_frame ?: &none;
+    size_t stack_size = rt->stack_size, depth = frame->depth;
+    JS_SetMaxStackSize(rt, STACK_BYTES - STACK_RESERVE / 2), frame->depth = 0;
+    JSValue result = JS_Call(ctx, hooks[hook], JS_UNDEFINED, count, vc(arguments));
+    JS_SetMaxStackSize(rt, stack_size), frame->depth = depth;
+    return result;
+}
+
 // Passes a value on, or ends the run with the exception that it stands for.
 static JSValue checked(JSValue value) {
     if (!JS_IsException(value)) return value;
     JSValue error = JS_GetException(ctx);
-    // The stack may be what ran out.
-    JS_SetMaxStackSize(rt, STACK_BYTES - STACK_RESERVE / 2);
-    JS_Call(ctx, hooks[HookFail], JS_UNDEFINED, 1, vc(&error));
+    call_with_reserve(HookFail, 1, &error);
     __builtin_trap();
 }
 
@@ -184,11 +198,7 @@ static void run_jobs(void) {
 
 static void track_rejection(JSContext *realm, JSValueConst promise, JSValueConst reason, bool handled, void *_) {
     has_promises = true;
-    // The reason may be that the stack ran out.
-    size_t stack_size = rt->stack_size;
-    JS_SetMaxStackSize(rt, STACK_BYTES - STACK_RESERVE / 2);
-    call_hook(HookTrack, 3, (JSValue[]){promise, reason, js_bool(handled)});
-    JS_SetMaxStackSize(rt, stack_size);
+    checked(call_with_reserve(HookTrack, 3, (JSValue[]){promise, reason, js_bool(handled)}));
 }
 
 // The engine's hash keys. Flooding a table costs a program only its own CPU time.
@@ -247,7 +257,7 @@ EXPORT(initialize) {
     define_on_context("program", CallProgram);
     define_on_context("config", CallConfig);
     evaluate("export const program = (definition) => definition;", "tidewell", JS_EVAL_TYPE_MODULE);
-    learn_shapes(evaluate("[{}, () => {}, function () {}]", "prelude", 0));
+    learn_shapes(evaluate("[{}, [].values(), () => {}, function () {}]", "prelude", 0));
     mark_frameless(evaluate(FRAMELESS, "prelude", 0));
     learn_patterns();
     run_jobs();
@@ -274,6 +284,15 @@ EXPORT(compile) { compile_input(MODULE_NAME, JS_EVAL_TYPE_MODULE); }
 // Runs at build time.
 EXPORT(compile_library) { compile_input("prelude", JS_EVAL_TYPE_GLOBAL); }
 
+static void end_snapshot(void) {
+    renew_nursery();
+    nursery.pieces_left = MORE_PIECES;
+    // The host's input is of no more use, and zeros stay out of the snapshot.
+    memset(reply.bytes, 0, reply.capacity);
+    void *heap_end = sbrk(0);
+    exchange(CallLoaded, &heap_end, sizeof heap_end);
+}
+
 // Evaluates the host's bytecode.
 EXPORT(load) {
     JSValue module = read_bytecode(exchange(CallInput, NULL, 0));
@@ -290,13 +309,12 @@ EXPORT(load) {
     size_t held = rt->malloc_state.malloc_size;
     JS_SetGCThreshold(rt, held + max_uint32(held / 2, UNCOLLECTED_BYTES));
     start_keeping_shapes();
-    renew_nursery();
-    nursery.pieces_left = MORE_PIECES;
-    // The bytecode is of no more use, and zeros stay out of the snapshot.
-    memset(reply.bytes, 0, reply.capacity);
-    void *heap_end = sbrk(0);
-    exchange(CallLoaded, &heap_end, sizeof heap_end);
+    start_counting_heat();
+    end_snapshot();
 }
+
+#include "hot/install.h"
+#include "hot/made.h"
 
 // Calls the function that the host names as `[section, key, payload]`. Nothing here is freed: the reset does that.
 static JSValue call_entry(JSValue named) {

@@ -3,7 +3,9 @@
 enum { LAST_PAREN = 10, LEFT_CONTEXT, RIGHT_CONTEXT, WHOLE_INPUT, MATCH_PARTS };
 
 static JSString *matched;
-static uint32_t match_parts[MATCH_PARTS][2];
+// The ends of the whole, of the first nine groups and of the last.
+static uint8_t *match_ends[LAST_PAREN + 1][2];
+static int matched_groups;
 // The file of the globals that are written in JavaScript. Their own matches must not show.
 static JSAtom prelude_file;
 
@@ -11,22 +13,23 @@ static void note_match(JSString *text, uint8_t **captures, int count) {
     JSStackFrame *frame = rt->current_stack_frame;
     while (frame && !JS_GetFunctionBytecode(frame->cur_func)) frame = frame->prev_frame;
     if (frame && JS_GetFunctionBytecode(frame->cur_func)->filename == prelude_file) return;
-    js_dup(JS_MKPTR(JS_TAG_STRING, text));
-    if (matched) JS_FreeValue(ctx, JS_MKPTR(JS_TAG_STRING, matched));
-    matched = text;
-    for (int part = 0; part <= LAST_PAREN; part++) {
-        int group = part < LAST_PAREN ? part : max_int(count - 1, 1);
-        bool is_set = group < count && captures[2 * group] && captures[2 * group + 1];
-        for (int end = 0; end < 2; end++)
-            match_parts[part][end] = is_set ? (captures[2 * group + end] - str8(text)) >> text->is_wide_char : 0;
+    if (matched != text) {
+        js_dup(JS_MKPTR(JS_TAG_STRING, text));
+        if (matched) release(JS_MKPTR(JS_TAG_STRING, matched));
+        matched = text;
     }
-    match_parts[LEFT_CONTEXT][1] = match_parts[0][0];
-    match_parts[RIGHT_CONTEXT][0] = match_parts[0][1];
-    match_parts[RIGHT_CONTEXT][1] = match_parts[WHOLE_INPUT][1] = text->len;
+    matched_groups = count;
+    memcpy(match_ends, captures, min_int(count, LAST_PAREN) * sizeof *match_ends);
+    memcpy(match_ends[LAST_PAREN], captures + 2 * (count - 1), sizeof *match_ends);
 }
 
 static JSValue match_part(JSContext *realm, JSValueConst this, int count, JSValueConst *arguments, int part) {
-    return matched ? js_sub_string(ctx, matched, match_parts[part][0], match_parts[part][1]) : JS_NewString(ctx, "");
+    if (!matched) return js_empty_string(rt);
+    uint8_t *start = str8(matched), *end = start + (matched->len << matched->is_wide_char);
+    uint8_t *around[][2] = {{start, match_ends[0][0]}, {match_ends[0][1], end}, {start, end}};
+    bool exists = part > LAST_PAREN || (part == LAST_PAREN ? 1 : part) < matched_groups;
+    JSValue text = exists ? captured(matched, part > LAST_PAREN ? around[part - LEFT_CONTEXT] : match_ends[part]) : JS_UNDEFINED;
+    return JS_IsUndefined(text) ? js_empty_string(rt) : text;
 }
 
 static void define_last_match(void) {

@@ -4,6 +4,8 @@
 #include <stdint.h>
 
 #define PAGE 65536
+// A scan may read this far beyond the end of its block.
+#define READ_AHEAD 32
 // The bulk instructions call into the host, which pays only for longer ranges.
 #define BULK_BYTES 256
 #define BULK __attribute__((target("bulk-memory"), noinline))
@@ -19,7 +21,7 @@ static uintptr_t heap_end;
 void *sbrk(intptr_t increment) {
     if (!heap_end) heap_end = ((uintptr_t)&__heap_base + PAGE - 1) & -PAGE;
     uintptr_t start = heap_end;
-    uint64_t pages = ((uint64_t)start + (uintptr_t)increment + PAGE - 1) / PAGE;
+    uint64_t pages = ((uint64_t)start + (uintptr_t)increment + READ_AHEAD + PAGE - 1) / PAGE;
     size_t present = __builtin_wasm_memory_size(0);
     if (pages > present && __builtin_wasm_memory_grow(0, pages - present) == SIZE_MAX) __builtin_trap();
     heap_end += increment;

@@ -138,6 +138,8 @@ static void sort_slots(ValueSlot *items, int count, struct array_sort_context *o
     int shortest = count;
     for (int shift = 0; count >> shift >= 64; shift++) shortest = (shortest + 1) / 2;
     Sorter sorter;
+    // See hot/depth.h.
+    rt->current_stack_frame->depth += sizeof sorter;
     sorter.order = order, sorter.spare = NULL, sorter.wins_to_gallop = GALLOP_WINS, sorter.depth = 0;
     if (shortest < count && !(sorter.spare = js_malloc(ctx, count / 2 * sizeof *items))) order->exception = true;
     for (int done = 0; done < count && !order->exception;) {

@@ -8,12 +8,16 @@ use std::num::NonZeroUsize;
 
 /// Memory is reset in cards of `1 << CARD_SHIFT` bytes.
 pub const CARD_SHIFT: u32 = 8;
+/// A write starts less than this many bytes after the address that is marked for it.
+pub const MARK_WINDOW: u32 = 48;
 /// The card table lies at address 0, with one byte for each card of the largest memory.
 pub const CARD_TABLE_BYTES: usize = MAX_MEMORY_BYTES >> CARD_SHIFT;
 /// Room for the C stack, which follows the card table and grows down towards it.
-pub const STACK_BYTES: usize = 1 << 20;
+pub const STACK_BYTES: usize = 3 << 19;
+/// The part of that which the engine does not count on. See `guest/hot/depth.h`.
+pub const STACK_SLACK: usize = 1 << 19;
 /// The card table, the stack, the initialised engine, and enough heap for a small run.
-pub const INITIAL_MEMORY_BYTES: usize = 3 << 20;
+pub const INITIAL_MEMORY_BYTES: usize = 7 << 19;
 /// The engine's share and a run's.
 pub const MAX_MEMORY_BYTES: usize = 68 << 20;
 /// How many lists of keys a tape can refer back to.
@@ -21,6 +25,16 @@ pub const SHAPE_SLOTS: usize = 64;
 pub const VALUE_NESTING: usize = 64;
 /// The name of the program's module in the engine's stack traces.
 pub const MODULE_NAME: &str = "program.js";
+
+/// How many functions one run can count heat for.
+pub const HEAT_ENTRIES: usize = 1024;
+/// Code that is made from a longer text is not kept.
+pub const MADE_TEXT_BYTES: usize = 16 << 10;
+pub const STEP_BYTES: usize = 32;
+/// Starts the names under which the guest exports its stencils.
+pub const STENCIL: &str = "stencil ";
+pub const TABLE: &str = "__indirect_function_table";
+pub const STACK_POINTER: &str = "__stack_pointer";
 
 /// The settings that precompiled code and the engine that loads it must share.
 pub fn engine_config() -> wasmtime::Config {
@@ -111,6 +125,8 @@ numbered! {
         TakeReply,
         Loaded,
         Library,
+        Steps,
+        Made,
         // The course of a run.
         Begin,
         Return,
@@ -168,5 +184,104 @@ numbered! {
         Subtle,
         Timers,
         Writable,
+    }
+}
+
+numbered! {
+    /// The guest describes a hot function in steps, which work on a stack of operands and on a frame of slots.
+    StepKind {
+        /// Starts one. `detail` is its frame's size, and `operand` the slots' count and offset. The steps up to `Body`
+        /// are taken when it returns. It has a stencil if its bytecode may lie anywhere, which gives that address.
+        Function,
+        Body,
+        /// Starts a regular expression, whose other steps are labels and stencils. `detail` is the kind of its text.
+        Pattern,
+        /// The target of the jumps with the same `detail`.
+        Label,
+        Jump,
+        /// Jumps if the flag on the stack equals `operand`.
+        Branch,
+        Not,
+        Return,
+        Unreachable,
+        /// Pushes `operand`.
+        Constant,
+        /// Pushes the slot `detail`. A stencil checks that it has been declared.
+        Get,
+        Put,
+        Undeclare,
+        Release,
+        /// Pops some operands and pushes `detail` of them, in the order of the bytes of `operand`.
+        Shuffle,
+        /// Pastes a stencil. It finds the operands in memory that are more than its parameters.
+        Apply,
+        /// The same, for a stencil that passes its operands on to other code.
+        Call,
+        /// Pastes a stencil that works on the whole stack in memory, and leaves `keeps` operands there.
+        InMemory,
+    }
+}
+
+numbered! {
+    /// What keeps a value alive.
+    Hold {
+        /// There is no value.
+        Nothing,
+        /// The outcome of a test, as 0 or 1.
+        Flag,
+        /// It has no count of references.
+        Plain,
+        /// Something that lasts as long as the call, or a variable that only this function assigns to.
+        Stable,
+        /// Something that any effect may change.
+        Lent,
+        /// A count of its own.
+        Owned,
+    }
+}
+
+numbered! {
+    /// The imports that stencils call, and that compiled code has something else in place of.
+    Hole {
+        Frame,
+        /// The address after the last operand.
+        Top,
+        Operand,
+        Detail,
+        /// The address after the step's instruction.
+        Next,
+        Callee,
+        This,
+        NewTarget,
+        ArgumentCount,
+        Arguments,
+        /// Goes on with the exception that has been thrown.
+        Fail,
+        /// Returns a value at once.
+        Leave,
+        // For regular expressions. There `Fail` goes back to the last choice.
+        Search,
+        Captures,
+        Position,
+        TextEnd,
+        Undo,
+        SetPosition,
+        SetUndo,
+        SetLabel,
+        Width,
+        /// The number of the label that the step can come back to.
+        Choice,
+        Jump,
+        Answer,
+    }
+}
+
+numbered! {
+    /// What a step's number stands for.
+    Place {
+        Itself,
+        /// An offset from the function's bytecode, for its address or for what is stored there.
+        Address,
+        Stored,
     }
 }

@@ -17,6 +17,7 @@ use tidewell_model::{CodeHash, DocId, EventError, Json, Name};
 
 use crate::Shared;
 use crate::calls::{Ending, Job, Task, exceeded};
+use crate::hot;
 use crate::machine::{Export, Image, Loan, Machine, Pool, Snapshot};
 use crate::mailbox::{Mailbox, Stage};
 
@@ -49,14 +50,14 @@ impl Clone for Module {
 }
 
 #[derive(Clone)]
-enum Prepared {
+pub enum Prepared {
     Evaluated(Arc<Snapshot>),
     Resident(Arc<Image>),
     Bytecode(Bytecode),
 }
 
 #[derive(Clone)]
-struct Bytecode {
+pub struct Bytecode {
     bytes: Bytes,
     /// Set once it has logged, read the clock or drawn random numbers as it was evaluated.
     needs_a_run: Arc<AtomicBool>,
@@ -69,7 +70,7 @@ impl Weighter<CodeHash, Module> for ByBytes {
     fn weight(&self, _: &CodeHash, module: &Module) -> u64 {
         let prepared = match &module.prepared {
             Prepared::Evaluated(snapshot) => snapshot.byte_len(),
-            Prepared::Resident(image) => image.byte_len(),
+            Prepared::Resident(image) => image.byte_len() + image.code_bytes(),
             Prepared::Bytecode(bytecode) => bytecode.bytes.len(),
         };
         (prepared + module.code.javascript.len() + module.code.source_map.len()) as u64
@@ -91,8 +92,21 @@ impl Modules {
         self.small.get(hash).or_else(|| self.large.get(hash))
     }
 
-    fn keep(&self, job: &Job, prepared: Prepared) {
-        let Code { hash, javascript, source_map, manifest, .. } = &*job.code;
+    pub fn prepared(&self, hash: &CodeHash) -> Option<Prepared> {
+        Some(self.get(hash)?.prepared)
+    }
+
+    /// Returns whether there is room for its code. That of one module must not push out all others.
+    pub fn replace_image(&self, code: &Code, image: Image) -> bool {
+        let fits = image.code_bytes() <= self.bytes / 8 && image.byte_len() <= self.bytes / 2;
+        if fits {
+            self.keep(code, Prepared::Resident(Arc::new(image)));
+        }
+        fits
+    }
+
+    fn keep(&self, code: &Code, prepared: Prepared) {
+        let Code { hash, javascript, source_map, manifest, .. } = code;
         let (javascript, source_map, manifest) = (javascript.clone(), source_map.clone(), manifest.clone());
         let code = Arc::new(Code { hash: *hash, source: String::new(), javascript, source_map, manifest });
         let module = Module { code, prepared };
@@ -120,10 +134,13 @@ pub async fn run(pool: Arc<Pool>, job: Job, mailbox: Arc<Mailbox>) -> Ending {
     if let Task::IndexAll(name, ids) = &job.task {
         return Box::pin(index_each(&pool, &job, name, ids, mailbox)).await;
     }
-    let (mut machine, _) = load(&pool, job, mailbox).await?;
+    if let Task::DescribeHot(order) = &job.task {
+        return Box::pin(hot::describe(&pool, &job, order, mailbox)).await;
+    }
+    let (mut machine, prepared) = load(&pool, job, mailbox).await?;
     match machine.run().job.task {
         Task::Prepare => Ok((Json::NULL, Vec::new())),
-        _ => perform(&mut machine).await,
+        _ => perform(&pool, &mut machine, &prepared).await,
     }
 }
 
@@ -145,7 +162,7 @@ async fn index_each(pool: &Pool, job: &Job, name: &Name, ids: &[DocId], mailbox:
                 enter(&mut machine, &prepared).await?;
                 entries.push(b',');
             }
-            entries.extend(perform(&mut machine).await?.0.as_bytes());
+            entries.extend(perform(pool, &mut machine, &prepared).await?.0.as_bytes());
             mailbox.lock().logs.clear();
             if entries.len() > DOC_BYTES {
                 return Err(exceeded(format!("{DOC_BYTES} bytes for the index's keys")));
@@ -190,8 +207,12 @@ async fn enter(machine: &mut Machine, prepared: &Prepared) -> Result<(), Box<Eve
     }
 }
 
-async fn perform(machine: &mut Machine) -> Ending {
-    machine.call(Export::Run).await?;
+async fn perform(pool: &Pool, machine: &mut Machine, prepared: &Prepared) -> Ending {
+    let outcome = machine.call(Export::Run).await;
+    if let Some((run, counts)) = machine.heat().filter(|_| !matches!(prepared, Prepared::Bytecode(_))) {
+        hot::note_run(pool.shared(), run, counts, matches!(prepared, Prepared::Resident(_)));
+    }
+    outcome?;
     machine.run().take_ending()
 }
 
@@ -220,7 +241,7 @@ async fn prepare(machine: &mut Machine, modules: &Modules) -> Result<Prepared, B
     let bytecode = Bytecode { bytes: compile(machine).await?, needs_a_run: Arc::new(is_deploy.into()) };
     if !is_deploy {
         // At once, since the evaluation may fail or be cut off.
-        modules.keep(&machine.run().job, Prepared::Bytecode(bytecode.clone()));
+        modules.keep(&machine.run().job.code, Prepared::Bytecode(bytecode.clone()));
     }
     evaluate_and_keep(machine, modules, bytecode).await
 }
@@ -235,7 +256,7 @@ async fn evaluate_and_keep(
     let captured =
         if bytecode.needs_a_run.load(Relaxed) { None } else { capture(machine, modules.bytes / 4 * 3) };
     let Some(prepared) = captured else { return Ok(Prepared::Bytecode(bytecode)) };
-    modules.keep(&machine.run().job, prepared.clone());
+    modules.keep(&machine.run().job.code, prepared.clone());
     Ok(prepared)
 }
 

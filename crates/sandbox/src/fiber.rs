@@ -5,7 +5,7 @@
 use rustix::param::page_size;
 
 /// Enough that the engine's own check, on its C stack, comes first. Untouched pages cost nothing.
-pub const BYTES: usize = 8 << 20;
+pub const BYTES: usize = 12 << 20;
 /// The rest is for the host's calls.
 pub const GUEST_BYTES: usize = BYTES - (1 << 20);
 /// Any run may touch this much.

@@ -9,6 +9,7 @@
 //! - `machine` is an instance of the guest, and the reset that makes it clean again.
 //! - `calls` answers the guest: all of `ctx`, and every limit but time and memory.
 //! - `value` moves JSON across.
+//! - `hot` compiles the functions that runs spend their time in.
 
 mod abi;
 mod calls;
@@ -17,6 +18,7 @@ mod course;
 mod cpu_meter;
 mod fiber;
 mod growth;
+mod hot;
 mod machine;
 mod mailbox;
 mod runner;
@@ -32,6 +34,7 @@ use tidewell_model::limits;
 use tidewell_model::program::Code;
 
 pub use compile::{CompileError, STAMP as EDITION, for_bundler, with_dead_zones};
+pub use hot::Compiling;
 pub use runner::{Paused, SandboxRunner};
 
 const _: () = assert!(abi::VALUE_NESTING == limits::VALUE_NESTING);
@@ -51,11 +54,18 @@ pub struct Config {
     pub code_cache_bytes: usize,
     /// No run starts while those that are paused hold more memory than this.
     pub paused_bytes: usize,
+    pub compiling: Compiling,
 }
 
 impl Config {
     pub fn new(secret: [u8; 32], threads: usize) -> Self {
-        Self { secret, threads, code_cache_bytes: 128 << 20, paused_bytes: 256 << 20 }
+        Self {
+            secret,
+            threads,
+            code_cache_bytes: 128 << 20,
+            paused_bytes: 256 << 20,
+            compiling: Compiling::WhenHot,
+        }
     }
 
     fn paused_bytes_per_runner(&self) -> usize {
@@ -71,6 +81,7 @@ struct Shared {
     config: Config,
     blueprint: machine::Blueprint,
     modules: course::Modules,
+    hot: hot::Hot,
     ticker: ticker::Ticker,
     workers: Arc<compile::Workers>,
     renewals: Arc<compile::Renewals>,
@@ -82,8 +93,8 @@ impl Sandbox {
         let blueprint = machine::Blueprint::new(config.secret)?;
         let ticker = ticker::Ticker::start(blueprint.engine())?;
         let modules = course::Modules::new(config.code_cache_bytes);
-        let (workers, renewals, pools) = Default::default();
-        Ok(Self(Arc::new(Shared { config, blueprint, modules, ticker, workers, renewals, pools })))
+        let (hot, workers, renewals, pools) = Default::default();
+        Ok(Self(Arc::new(Shared { config, blueprint, modules, hot, ticker, workers, renewals, pools })))
     }
 
     /// Strips the source's types, and evaluates it under a run's limits to find what it exports.

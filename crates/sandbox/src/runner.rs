@@ -106,6 +106,11 @@ impl SandboxRunner {
         Self { limits_cpu: false, ..self }
     }
 
+    #[cfg(test)]
+    pub(crate) fn pool(&self) -> &Pool {
+        &self.pool
+    }
+
     pub(crate) fn start_job(&mut self, job: Job, host: &mut dyn Host) -> Step<Paused> {
         let mailbox = Arc::new(Mailbox::default());
         let cpu_limit = Duration::from_millis(job.bounds.cpu_ms.unwrap_or_default().get());

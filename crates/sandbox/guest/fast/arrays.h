@@ -21,7 +21,25 @@ INLINE void append(JSObject *array, JSValue value) {
     if (count >= JS_VALUE_GET_INT(array->prop[0].u.value)) array->prop[0].u.value = js_int32(count + 1);
 }
 
-int JS_DefinePropertyValueValue(JSContext *realm, JSValueConst target, JSValue key, JSValue value, int flags) {
+INLINE int JS_TryGetPropertyInt64(JSContext *realm, JSValueConst value, int64_t index, JSValue *element) {
+    JSObject *array = JS_VALUE_GET_OBJ(value);
+    if (JS_IsObject(value) && array->class_id == JS_CLASS_ARRAY && (uint64_t)index < array->u.array.count)
+        return *element = js_dup(array->u.array.u.values[index]), true;
+    return engine_JS_TryGetPropertyInt64(realm, value, index, element);
+}
+
+INLINE int js_array_cmp_generic(const void *left, const void *right, void *opaque) {
+    struct array_sort_context *order = opaque;
+    if (order->exception || !order->has_method) return engine_js_array_cmp_generic(left, right, opaque);
+    JSValue pair[] = {((const ValueSlot *)left)->val, ((const ValueSlot *)right)->val};
+    JSValue result = JS_CallInternal(ctx, order->method, JS_UNDEFINED, JS_UNDEFINED, 2, pair, JS_CALL_FLAG_COPY_ARGV);
+    if (JS_VALUE_GET_TAG(result) == JS_TAG_INT) return JS_VALUE_GET_INT(result);
+    double number;
+    if (JS_IsException(result) || JS_ToFloat64Free(ctx, &number, result) < 0) return order->exception = true, 0;
+    return (number > 0) - (number < 0);
+}
+
+__attribute__((always_inline)) int JS_DefinePropertyValueValue(JSContext *realm, JSValueConst target, JSValue key, JSValue value, int flags) {
     if ((flags & JS_PROP_C_W_E) == JS_PROP_C_W_E && can_append(target) && key == js_int32(JS_VALUE_GET_OBJ(target)->u.array.count))
         return append(JS_VALUE_GET_OBJ(target), value), true;
     return engine_JS_DefinePropertyValueValue(realm, target, key, value, flags);
@@ -36,6 +54,11 @@ static int js_get_length64(JSContext *realm, int64_t *length, JSValueConst value
 INLINE bool is_built_in(JSValueConst value, void *code) {
     JSObject *function = JS_VALUE_GET_OBJ(value);
     return JS_IsObject(value) && function->class_id == JS_CLASS_C_FUNCTION && function->u.cfunc.c_function.generic == code;
+}
+
+int JS_IsInstanceOf(JSContext *realm, JSValueConst value, JSValueConst class) {
+    bool is_usual = JS_IsObject(class) && is_built_in(peek_property(JS_VALUE_GET_OBJ(class), JS_ATOM_Symbol_hasInstance), js_function_hasInstance);
+    return (is_usual ? JS_OrdinaryIsInstanceOf : engine_JS_IsInstanceOf)(realm, value, class);
 }
 
 // Whether methods of the object would make their results with this class of the engine's.
@@ -67,6 +90,16 @@ INLINE JSValue next_in_array(const JSValue *iteration) {
         state->idx >= array->u.array.count)
         return JS_UNINITIALIZED;
     return js_dup(array->u.array.u.values[state->idx++]);
+}
+
+static int js_for_of_start(JSContext *realm, JSValue *top, bool is_async) {
+    JSObject *prototype = prototype_of(JS_CLASS_ARRAY_ITERATOR);
+    JSValue next = is_async || !iterator_shape || !is_dense_array(top[-1]) ? JS_UNINITIALIZED : peek_property(prototype, JS_ATOM_next);
+    if (JS_IsUninitialized(next) || peek_property(JS_VALUE_GET_OBJ(top[-1]), JS_ATOM_Symbol_iterator) != realm->array_proto_values)
+        return engine_js_for_of_start(realm, top, is_async);
+    JSObject *iterator = make_object(iterator_shape, JS_CLASS_ARRAY_ITERATOR, iterator_shape->prop_size);
+    *(iterator->u.array_iterator_data = take_block(sizeof(JSArrayIteratorData))) = (JSArrayIteratorData){top[-1], JS_ITERATOR_KIND_VALUE};
+    return top[-1] = as_value(iterator), top[0] = js_dup(next), 0;
 }
 
 static int js_for_of_next(JSContext *realm, JSValue *top, int offset) {

@@ -10,8 +10,14 @@ INLINE bool low_bits(JSValueConst number, uint32_t *bits) {
 // Those that loops call for each item. In their common cases they cannot fail, and so need no frame.
 enum { Framed, Imul, CharCodeAt, Push, Min, Max, IsArray, IsInteger, Floor, FRAMELESS_COUNT };
 
+static JSAtom frameless_names[FRAMELESS_COUNT];
+
 static void mark_frameless(JSValueConst functions) {
-    for (int kind = Imul; kind < FRAMELESS_COUNT; kind++) JS_VALUE_GET_OBJ(JS_GetPropertyUint32(ctx, functions, kind - Imul))->frameless = kind;
+    for (int kind = Imul; kind < FRAMELESS_COUNT; kind++) {
+        JSValue function = JS_GetPropertyUint32(ctx, functions, kind - Imul);
+        JS_VALUE_GET_OBJ(function)->frameless = kind;
+        frameless_names[kind] = JS_ValueToAtom(ctx, JS_GetProperty(ctx, function, JS_ATOM_name));
+    }
 }
 #define FRAMELESS "[Math.imul, ''.charCodeAt, [].push, Math.min, Math.max, Array.isArray, Number.isInteger, Math.floor]"
 
@@ -48,13 +54,30 @@ INLINE JSValue call_frameless(int kind, JSValueConst this, int count, JSValueCon
         break;
     case Floor:
         if (is_int) return first;
-        if (JS_TAG_IS_FLOAT64(JS_VALUE_GET_TAG(first))) return js_number(floor(JS_VALUE_GET_FLOAT64(first)));
+        if (JS_TAG_IS_FLOAT64(JS_VALUE_GET_TAG(first)) && JS_VALUE_GET_FLOAT64(first) > 0 && JS_VALUE_GET_FLOAT64(first) < INT_MAX)
+            return js_int32(JS_VALUE_GET_FLOAT64(first));
     }
     return JS_UNINITIALIZED;
 }
 
-static inline JSValue call_built_in(JSValueConst function, JSValueConst this, int count, JSValueConst *arguments) {
-    int kind = JS_VALUE_GET_OBJ(function)->frameless;
-    JSValue result = kind ? call_frameless(kind, this, count, arguments) : JS_UNINITIALIZED;
-    return JS_IsUninitialized(result) ? js_call_c_function(ctx, function, this, count, arguments, 0) : result;
+INLINE JSValue call_built_in(JSValueConst function, JSValueConst this, int count, JSValueConst *arguments) {
+    JSObject *object = JS_VALUE_GET_OBJ(function);
+    JSValue result = object->frameless ? call_frameless(object->frameless, this, count, arguments) : JS_UNINITIALIZED;
+    if (!JS_IsUninitialized(result)) return result;
+    int kind = object->u.cfunc.cproto, length = object->u.cfunc.length;
+    JSStackFrame frame, *caller = rt->current_stack_frame;
+    JSValue padded[3];
+    if ((kind != JS_CFUNC_generic && kind != JS_CFUNC_generic_magic) || length > countof(padded) || (uintptr_t)&frame < rt->stack_limit)
+        return js_call_c_function(ctx, function, this, count, arguments, 0);
+    if (count < length) {
+        for (int i = 0; i < countof(padded); i++) padded[i] = i < count ? arguments[i] : JS_UNDEFINED;
+        arguments = padded;
+    }
+    frame.prev_frame = caller, frame.cur_func = function, frame.is_strict_mode = frame.is_constructor = false;
+    frame.depth = depth_after(caller, BUILT_IN_COST);
+    rt->current_stack_frame = &frame;
+    JSCFunctionType code = object->u.cfunc.c_function;
+    result = kind == JS_CFUNC_generic ? code.generic(ctx, this, count, arguments) : code.generic_magic(ctx, this, count, arguments, object->u.cfunc.magic);
+    rt->current_stack_frame = caller;
+    return result;
 }

@@ -10,8 +10,8 @@
 
 // Stays 0 until the module is loaded.
 static int shapes_to_build;
-// Those of `{}`, of a function and of a function with a prototype. NULL until the engine is set up.
-static JSShape *empty_shape, *function_shapes[2];
+// Those of `{}`, of an array's iterator, of a function and of a function with a prototype. NULL until the engine is set up.
+static JSShape *empty_shape, *iterator_shape, *function_shapes[2];
 
 static void start_keeping_shapes(void) { shapes_to_build = SHAPES_BUILT_UNKEPT + SHAPES_KEPT; }
 
@@ -45,7 +45,7 @@ static JSProperty *add_property(JSContext *realm, JSObject *object, JSAtom key, 
     JSProperty *place = engine_add_property(realm, object, key, flags);
     if (!place) return NULL;
     keep_shape(object->shape);
-    if (is_kept && object->shape->is_kept) shape->successor = object->shape;
+    if (is_kept && object->shape->is_kept && object->shape->prop_count <= KEPT_SHAPE_KEYS) shape->successor = object->shape;
     return place;
 }
 
@@ -97,11 +97,19 @@ static JSValue js_closure(JSContext *realm, JSValue code, JSVarRef **outer, JSSt
     return js_closure2(realm, as_value(closure), function, outer, frame);
 }
 
-// `samples` are an empty object, an arrow function and a plain function, which the engine has made in its own way.
+// `samples` are an empty object, an iterator, an arrow function and a plain function, which the engine has made in its own way.
 static void learn_shapes(JSValueConst samples) {
-    JSShape **shapes[] = {&empty_shape, &function_shapes[false], &function_shapes[true]};
+    JSShape **shapes[] = {&empty_shape, &iterator_shape, &function_shapes[false], &function_shapes[true]};
     for (size_t i = 0; i < countof(shapes); i++)
         keep_for_good(*shapes[i] = JS_VALUE_GET_OBJ(JS_GetPropertyUint32(ctx, samples, i))->shape);
+}
+
+static int JS_DefineObjectName(JSContext *realm, JSValue value, JSAtom name, int flags) {
+    JSObject *function = JS_VALUE_GET_OBJ(value);
+    bool is_new = JS_IsObject(value) && (function->shape == function_shapes[false] || function->shape == function_shapes[true]);
+    if (!is_new || !name || flags != JS_PROP_CONFIGURABLE || function->prop[1].u.value != JS_MKPTR(JS_TAG_STRING, rt->atom_array[JS_ATOM_empty_string]))
+        return engine_JS_DefineObjectName(realm, value, name, flags);
+    return set_value(realm, &function->prop[1].u.value, JS_AtomToString(realm, name)), 0;
 }
 
 static void free_held(JSValue value, int depth);

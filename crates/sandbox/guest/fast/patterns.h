@@ -47,6 +47,16 @@ static JSValue js_regexp_get_flags(JSContext *realm, JSValueConst this) {
     return end == text ? js_empty_string(rt) : js_new_string8_len(realm, text, end - text);
 }
 
+static JSValue compile_pattern(JSValueConst source, JSValueConst flags);
+
+// `matchAll` and others copy a pattern, and name the flags that it has.
+static bool has_flags(JSValueConst pattern, JSValueConst flags) {
+    if (JS_VALUE_GET_TAG(flags) != JS_TAG_STRING || !if_standard(pattern, 0)) return false;
+    JSValue own = js_regexp_get_flags(ctx, pattern);
+    bool are_same = js_strict_eq(ctx, own, flags);
+    return release(own), are_same;
+}
+
 // Code that makes a pattern for each item mostly makes the same few.
 static JSValue js_compile_regexp(JSContext *realm, JSValueConst source, JSValueConst flags) {
     static struct { JSValue source, flags, code; } remembered[REMEMBERED_PATTERNS];
@@ -57,7 +67,7 @@ static JSValue js_compile_regexp(JSContext *realm, JSValueConst source, JSValueC
     for (uint32_t at = 0; at < text->len; at += 1 + text->len / 32) hash = hash * 31 + string_get(text, at);
     typeof(*remembered) *entry = &remembered[hash % REMEMBERED_PATTERNS];
     if (!js_strict_eq(realm, entry->source, source) || !js_strict_eq(realm, entry->flags, flags)) {
-        JSValue code = engine_js_compile_regexp(realm, source, flags);
+        JSValue code = compile_pattern(source, flags);
         if (JS_IsException(code)) return code;
         set_value(realm, &entry->source, js_dup(source)), set_value(realm, &entry->flags, js_dup(flags));
         set_value(realm, &entry->code, code);

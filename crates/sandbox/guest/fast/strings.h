@@ -23,6 +23,20 @@ static JSValue js_new_string8_len(JSContext *realm, const char *text, int length
     return JS_MKPTR(JS_TAG_STRING, string);
 }
 
+__attribute__((always_inline)) JSValue JS_ToString(JSContext *realm, JSValueConst value) {
+    return JS_VALUE_GET_TAG(value) == JS_TAG_STRING ? js_dup(value) : engine_JS_ToString(realm, value);
+}
+
+INLINE JSValue JS_ToStringCheckObject(JSContext *realm, JSValueConst value) {
+    return JS_VALUE_GET_TAG(value) == JS_TAG_STRING ? js_dup(value) : engine_JS_ToStringCheckObject(realm, value);
+}
+
+__attribute__((always_inline)) int JS_ToInt32Clamp(JSContext *realm, int *result, JSValueConst value, int least, int most, int from_end) {
+    int whole = JS_VALUE_GET_INT(value);
+    if (JS_VALUE_GET_TAG(value) == JS_TAG_INT && whole >= least) return *result = min_int(whole, most), 0;
+    return engine_JS_ToInt32Clamp(realm, result, value, least, most, from_end);
+}
+
 INLINE bool is_narrow(JSValueConst value) {
     return JS_VALUE_GET_TAG(value) == JS_TAG_STRING && !JS_VALUE_GET_STRING(value)->is_wide_char;
 }

@@ -10,6 +10,7 @@ use tidewell_model::run::{Entry, RunSpec};
 use tidewell_model::{DocId, EventError, Json, Name};
 
 use super::refusal::Refusal;
+use crate::hot::Order;
 use crate::mailbox::Answer;
 
 /// A `RunSpec` that a paused run can keep.
@@ -34,6 +35,7 @@ pub enum Task {
     Describe,
     /// Only evaluates the module, for the cache.
     Prepare,
+    DescribeHot(Arc<Order>),
 }
 
 impl Job {

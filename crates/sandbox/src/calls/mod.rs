@@ -27,12 +27,14 @@ use tidewell_model::{EventError, EventErrorCode, Json};
 
 pub use self::job::{Job, Task};
 pub use self::refusal::{Refusal, exceeded, out_of_memory, out_of_stack};
-use crate::abi::{Call, Tag};
+use crate::abi::{Call, MADE_TEXT_BYTES, Tag};
 use crate::mailbox::Mailbox;
 use crate::stack;
 use crate::value::{Arguments, Bound, Reply, Views};
 
 const MESSAGE_BYTES: usize = 4096;
+const MOST_STEP_BYTES: usize = 16 << 20;
+const MOST_MADE: usize = 16;
 /// The bytecode of each `abi::Library`.
 const LIBRARIES: &[&[u8]] = &include!(concat!(env!("OUT_DIR"), "/libraries.rs"));
 
@@ -44,6 +46,10 @@ pub struct Run {
     pub mailbox: Arc<Mailbox>,
     /// What the guest is to compile or load. Compiling replaces it with the bytecode.
     pub input: Bytes,
+    /// Its description of hot functions.
+    pub steps: Vec<u8>,
+    /// The first texts that it has made code from, of those that the host had no code for.
+    pub made: Vec<Bytes>,
     /// The guest has neither learnt anything about this run nor done anything in it but log.
     pub is_untouched: bool,
     /// To be set if the module that is being evaluated logs or asks anything of this run.
@@ -69,6 +75,8 @@ impl Run {
             job,
             mailbox,
             input: Bytes::new(),
+            steps: Vec::new(),
+            made: Vec::new(),
             is_untouched: true,
             module_needs_a_run: None,
             must_wait: false,
@@ -100,6 +108,16 @@ impl Run {
             _ if self.must_wait => return false,
             Call::Input => tape.extend_from_slice(&mem::take(&mut self.input)),
             Call::Bytecode => self.input = Bytes::copy_from_slice(arguments),
+            Call::Steps
+                if matches!(self.job.task, Task::DescribeHot(_)) && self.steps.len() < MOST_STEP_BYTES =>
+            {
+                self.steps.extend_from_slice(arguments)
+            }
+            Call::Steps => return false,
+            Call::Made if self.made.len() < MOST_MADE && arguments.len() <= MADE_TEXT_BYTES => {
+                self.made.push(Bytes::copy_from_slice(arguments))
+            }
+            Call::Made => {}
             Call::Library => match arguments.first().and_then(|&number| LIBRARIES.get(usize::from(number))) {
                 Some(bytecode) => tape.extend_from_slice(bytecode),
                 None => return false,
@@ -210,7 +228,14 @@ impl Run {
             Call::NameEncoding => text::name_encoding(args, reply)?,
             Call::Decode => self.decoders.decode(args, reply)?,
             Call::Hash => self.hasher.add(args, reply)?,
-            Call::Input | Call::Bytecode | Call::Library | Call::TakeReply | Call::Loaded | Call::Stack => {}
+            Call::Input
+            | Call::Bytecode
+            | Call::Library
+            | Call::Steps
+            | Call::Made
+            | Call::TakeReply
+            | Call::Loaded
+            | Call::Stack => {}
         }
         Ok(())
     }
@@ -258,7 +283,7 @@ impl Run {
                 put_json(reply, &call.args, &mut self.views)?;
                 reply.array(3);
             }
-            Task::IndexAll(..) | Task::Describe | Task::Prepare => {}
+            Task::IndexAll(..) | Task::Describe | Task::Prepare | Task::DescribeHot(_) => {}
         }
         Ok(())
     }
@@ -280,7 +305,7 @@ impl Run {
             Task::Derive(_) => Bound { what: &"the derived value", max_bytes: DOC_BYTES },
             Task::Index(..) | Task::IndexAll(..) => Bound { what: &"the index's keys", max_bytes: DOC_BYTES },
             Task::Query(_) => Bound { what: &"the result", max_bytes: DOC_BYTES },
-            Task::Describe | Task::Prepare => {
+            Task::Describe | Task::Prepare | Task::DescribeHot(_) => {
                 Bound { what: &"the list of the program's names", max_bytes: PAYLOAD_BYTES }
             }
         };
@@ -312,7 +337,7 @@ impl Run {
             Task::Derive(name) => ("derived value", name.as_str()),
             Task::Index(name, _) | Task::IndexAll(name, _) => ("index", name.as_str()),
             Task::Query(call) => ("query", call.name.as_str()),
-            Task::Describe | Task::Prepare => ("entry", ""),
+            Task::Describe | Task::Prepare | Task::DescribeHot(_) => ("entry", ""),
         };
         let message = format!("the program {} has no {kind} {key:?}", self.job.program);
         Refusal::fail(EventErrorCode::NoHandler, message)

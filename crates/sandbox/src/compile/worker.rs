@@ -1,4 +1,4 @@
-//! Strips types in a child process, which a hostile source may exhaust without harm to the node.
+//! Strips types, or compiles hot functions, in a child process, which a hostile source may exhaust without harm to the node.
 //!
 //! The parser recurses without a bound, backtracks over `<` and `(`, and cannot be interrupted. No scan
 //! short of parsing tells which sources will cost it gigabytes or hours. So the worker is this same
@@ -14,11 +14,14 @@ use std::time::Duration;
 use std::{env, thread};
 
 use parking_lot::{Condvar, Mutex};
-use rustix::process::{Resource, Rlimit, Signal, setrlimit};
+use rustix::process::{Resource, Rlimit, Signal, setpriority_process, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use super::CompileError;
 use super::strip::{self, Stripped};
+use crate::hot;
 
 const WORKER_VARIABLE: &str = "TIDEWELL_COMPILE_WORKER";
 const MAX_WORKERS: usize = 4;
@@ -29,8 +32,18 @@ const MEMORY_LIMIT_BYTES: u64 = 384 << 20;
 const KEPT_MEMORY_BYTES: u64 = 48 << 20;
 const EXIT_EXHAUSTED: i32 = 3;
 
-/// What became of a source, and whether the worker is fit for another.
-type Report = (Result<Stripped, CompileError>, bool);
+/// A run can go on without compiled code, so making that gives way to runs.
+const HOT_NICENESS: i32 = 10;
+const HOT_CPU_LIMIT: Duration = Duration::from_secs(20);
+
+#[derive(Serialize, Deserialize)]
+enum Request {
+    Strip(String),
+    Translate { steps: Vec<u8>, first_place: u32 },
+}
+
+/// The encoded result, and whether the worker is fit for another request.
+type Report = (Vec<u8>, bool);
 
 #[derive(Default)]
 pub struct Workers {
@@ -62,12 +75,20 @@ pub struct Turn<'a> {
 
 impl Turn<'_> {
     pub fn strip(&mut self, source: &str) -> Result<Stripped, CompileError> {
+        self.ask(&Request::Strip(source.into()))?
+    }
+
+    pub fn translate(&mut self, steps: Vec<u8>, first_place: u32) -> anyhow::Result<Vec<u8>> {
+        self.ask::<Result<_, String>>(&Request::Translate { steps, first_place })?.map_err(anyhow::Error::msg)
+    }
+
+    fn ask<T: DeserializeOwned>(&mut self, request: &Request) -> Result<T, CompileError> {
         let mut worker = self.worker.take().map_or_else(Worker::start, Ok).map_err(unavailable)?;
-        let Ok((result, is_fit)) = worker.ask(source) else {
+        let Ok((result, is_fit)) = worker.ask(request) else {
             return Err(worker.0.wait().map_or_else(unavailable, cause_of_death));
         };
         self.worker = is_fit.then_some(worker);
-        result
+        postcard::from_bytes(&result).map_err(unavailable)
     }
 }
 
@@ -92,8 +113,8 @@ impl Worker {
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().map(Self)
     }
 
-    fn ask(&mut self, source: &str) -> io::Result<Report> {
-        write_frame(self.0.stdin.as_mut().expect("it is piped"), source.as_bytes())?;
+    fn ask(&mut self, request: &Request) -> io::Result<Report> {
+        write_frame(self.0.stdin.as_mut().expect("it is piped"), &encode(request))?;
         let report = read_frame(self.0.stdout.as_mut().expect("it is piped"))?;
         postcard::from_bytes(&report).map_err(io::Error::other)
     }
@@ -137,14 +158,16 @@ fn serve() -> io::Result<()> {
     // SAFETY: before `main` nothing in this process owns a descriptor. Those that are open are the node's, such as its log's.
     unsafe { close_fds::close_open_fds(3, &[]) };
     setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
-    let (sources, inbox) = mpsc::channel::<Vec<u8>>();
+    let (requests, inbox) = mpsc::channel();
     let (outbox, results) = mpsc::channel();
-    thread::Builder::new().stack_size(STACK_BYTES).spawn(move || {
-        inbox.iter().try_for_each(|source| outbox.send(strip::strip(&String::from_utf8_lossy(&source))).ok())
-    })?;
+    thread::Builder::new()
+        .stack_size(STACK_BYTES)
+        .spawn(move || inbox.iter().try_for_each(|request| outbox.send(answer(request)).ok()))?;
     loop {
-        sources.send(read_frame(&mut io::stdin())?).map_err(io::Error::other)?;
-        let deadline = cpu_time() + CPU_LIMIT;
+        let request = postcard::from_bytes(&read_frame(&mut io::stdin())?).map_err(io::Error::other)?;
+        let is_source = matches!(request, Request::Strip(_));
+        requests.send(request).map_err(io::Error::other)?;
+        let deadline = cpu_time() + if is_source { CPU_LIMIT } else { HOT_CPU_LIMIT };
         let result = loop {
             match results.recv_timeout(Duration::from_millis(5)) {
                 Ok(result) => break result,
@@ -153,9 +176,24 @@ fn serve() -> io::Result<()> {
                 Err(_) => {}
             }
         };
-        let report: Report = (result, resident_bytes() <= KEPT_MEMORY_BYTES);
-        write_frame(&mut io::stdout(), &postcard::to_stdvec(&report).map_err(io::Error::other)?)?;
+        let report: Report = (result, is_source && resident_bytes() <= KEPT_MEMORY_BYTES);
+        write_frame(&mut io::stdout(), &encode(&report))?;
     }
+}
+
+fn answer(request: Request) -> Vec<u8> {
+    match request {
+        Request::Strip(source) => encode(&strip::strip(&source)),
+        Request::Translate { steps, first_place } => {
+            // That cannot be undone, so the worker ends afterwards. If it fails, the work only has the usual priority.
+            setpriority_process(None, HOT_NICENESS).ok();
+            encode(&hot::machine_code(&steps, first_place).map_err(|error| format!("{error:#}")))
+        }
+    }
+}
+
+fn encode(message: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(message).expect("memory takes any write")
 }
 
 fn cpu_time() -> Duration {

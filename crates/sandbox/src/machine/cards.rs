@@ -1,6 +1,6 @@
 //! Puts a guest's memory back as it was, at a cost in proportion to what was written.
 //!
-//! The build follows each of the guest's writes with one that sets the byte of its card in a table at
+//! `hot/barrier.rs` sees to it that each of the guest's writes has the byte of its card set in a table at
 //! address 0, and the host marks its own writes. That holds even if a program takes over the engine,
 //! for WebAssembly cannot change its code. Such a program could write to the table, but that marks one
 //! of the table's own cards, and clearing that marks a lower one, down to card 0, which marks itself.
@@ -14,14 +14,14 @@ use tidewell_model::prefetch::prefetch;
 use tidewell_model::trail::Needed;
 
 use super::WASM_PAGE;
-use crate::abi::{CARD_SHIFT, CARD_TABLE_BYTES, STACK_BYTES};
+use crate::abi::{CARD_SHIFT, CARD_TABLE_BYTES, MARK_WINDOW, STACK_BYTES};
 
 pub const CARD: usize = 1 << CARD_SHIFT;
 pub type Card = [u8; CARD];
 /// Between two calls nothing below this matters.
 pub const HEAP_START: usize = CARD_TABLE_BYTES + STACK_BYTES;
-/// A write marks the card in which it starts, and is at most this long.
-const OVERHANG: usize = 16;
+/// A mark also covers this much of the next card: the rest of a window, and the longest write.
+const OVERHANG: usize = MARK_WINDOW as usize + 16;
 /// The grain of a snapshot.
 const BLOCK: usize = 32;
 /// The table is searched this many cards at a time.
@@ -129,7 +129,7 @@ impl Snapshot {
                 next = at + BLOCK;
             }
         })?;
-        let used = places.last().map_or(0, |&at| at as usize + BLOCK).max(heap_end);
+        let used = places.last().map_or(0, |&at| at as usize + BLOCK).max(heap_end) + BLOCK;
         Ok(Self {
             memory_bytes: used.next_multiple_of(WASM_PAGE).min(memory.len()),
             places: places.into(),
@@ -174,7 +174,7 @@ mod tests {
     use crate::machine::Image;
 
     const HEAP: usize = CARD_TABLE_BYTES + STACK_BYTES;
-    const SIZE: usize = 24 << 16;
+    const SIZE: usize = 32 << 16;
 
     fn base() -> Vec<u8> {
         (0..HEAP + 80 * CARD).map(|at| if at < HEAP { 0 } else { at as u8 | 1 }).collect()
@@ -194,7 +194,7 @@ mod tests {
     /// What the build makes of one of the guest's stores.
     fn guest_store(memory: &mut [u8], at: usize, bytes: [u8; 16]) {
         memory[at..at + 16].copy_from_slice(&bytes);
-        memory[at / CARD] = 1;
+        memory[at.saturating_sub(at % 61 % MARK_WINDOW as usize) / CARD] = 1;
     }
 
     proptest! {

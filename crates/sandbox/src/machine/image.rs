@@ -3,7 +3,10 @@
 //! A reset puts the cards that a run wrote back to the image's, so the run pays nothing for the rest. The image
 //! depends on the source alone, as any snapshot does, so the argument in [`super::cards`] holds as it is.
 
-use super::cards::{CARD, Card, HEAP_START, Snapshot, base_card};
+use std::sync::Arc;
+
+use super::cards::{self, CARD, Card, HEAP_START, Snapshot, base_card};
+use crate::hot::{Compiled, Made};
 
 const FIRST_CARD: usize = HEAP_START / CARD;
 const AS_BASE: u32 = u32::MAX;
@@ -13,6 +16,9 @@ pub struct Image {
     /// For each card from `FIRST_CARD`, its place in `cards`.
     places: Box<[u32]>,
     cards: Box<[Card]>,
+    /// The functions that this memory has places of the table for.
+    pub compiled: Vec<Arc<Compiled>>,
+    pub made: Arc<Made>,
 }
 
 impl Image {
@@ -26,7 +32,13 @@ impl Image {
             }
             cards.last_mut().expect("one was just pushed")[at % CARD..][..block.len()].copy_from_slice(block);
         }
-        Self { memory_bytes: snapshot.memory_bytes, places: places.into(), cards: cards.into() }
+        Self {
+            memory_bytes: snapshot.memory_bytes,
+            places: places.into(),
+            cards: cards.into(),
+            compiled: Vec::new(),
+            made: Arc::default(),
+        }
     }
 
     /// `None` if it is as in the base.
@@ -45,6 +57,18 @@ impl Image {
                 *target = *base_card(base, number);
             }
         }
+    }
+
+    /// Writes it over the base with marks, so that another snapshot can be taken.
+    pub fn write(&self, memory: &mut [u8]) {
+        for number in (FIRST_CARD..).take(self.places.len()) {
+            self.card(number).and_then(|card| cards::write(memory, number * CARD, card));
+        }
+    }
+
+    /// Of what all machines share.
+    pub fn code_bytes(&self) -> usize {
+        self.made.byte_len() + self.compiled.iter().map(|it| it.bytes).sum::<usize>()
     }
 
     pub fn byte_len(&self) -> usize {

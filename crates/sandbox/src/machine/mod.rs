@@ -2,12 +2,12 @@
 //! checks, and a reset restores both, however the last call ended.
 
 mod cards;
+mod code;
 mod image;
 mod pool;
 mod residents;
 
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
 use std::time::Instant;
 
 use anyhow::Context as _;
@@ -15,17 +15,18 @@ use rustix::io::Errno;
 use tidewell_model::limits::RUN_MEMORY_BYTES;
 use tidewell_model::{EventError, EventErrorCode};
 use wasmtime::{
-    Caller, Engine, Global, InstancePre, Linker, Memory, Module, ResourceLimiterAsync, Store, Trap,
-    TypedFunc, UpdateDeadline, Val, format_err,
+    Caller, Engine, Global, Instance, InstancePre, Linker, Memory, Module, ResourceLimiterAsync, Store,
+    Table, Trap, TypedFunc, UpdateDeadline, Val, format_err,
 };
 
 pub use cards::Snapshot;
 pub use image::Image;
 pub use pool::{Loan, Pool};
 
-use crate::abi::{self, CARD_TABLE_BYTES, Call, INITIAL_MEMORY_BYTES, STACK_BYTES};
+use crate::abi::{self, CARD_TABLE_BYTES, Call, HEAT_ENTRIES, INITIAL_MEMORY_BYTES, STACK_BYTES};
 use crate::calls::{Job, Run, out_of_memory, out_of_stack};
 use crate::fiber::{self, FiberStack};
+use crate::hot::{Compiled, Made};
 use crate::mailbox::{self, Mailbox};
 
 /// To grow by more than this, a run waits for its turn.
@@ -38,6 +39,8 @@ pub struct Blueprint {
     /// A new machine's memory, without the zeros at its end.
     base: Arc<[u8]>,
     secret: [u8; 32],
+    /// How many places the engine's own functions take.
+    pub table_size: u32,
 }
 
 impl Blueprint {
@@ -54,12 +57,19 @@ impl Blueprint {
         linker.func_wrap_async("tidewell", "wait", |caller, ()| Box::new(wait(caller)))?;
         // wasi-libc imports a few system calls, for messages that only a broken engine prints.
         linker.define_unknown_imports_as_traps(&module)?;
-        let mut blueprint = Self { guest: linker.instantiate_pre(&module)?, base: Arc::new([]), secret };
+        let mut blueprint =
+            Self { guest: linker.instantiate_pre(&module)?, base: Arc::new([]), secret, table_size: 0 };
         let machine = Machine::new(&blueprint).context("starting the sandbox")?;
         let memory = machine.memory.data(&machine.store);
         let end = memory.iter().rposition(|&byte| byte != 0).context("the engine has no data")? + 1;
         blueprint.base = memory[..end.next_multiple_of(cards::CARD)].into();
+        blueprint.table_size = machine.table_size as u32;
         Ok(blueprint)
+    }
+
+    /// Whether a machine can take the image's compiled code.
+    pub fn try_out(&self, image: &Image) -> anyhow::Result<()> {
+        Machine::new(self)?.install(&image.compiled)
     }
 
     pub fn engine(&self) -> &Engine {
@@ -72,13 +82,22 @@ pub enum Export {
     Compile,
     Load,
     Run,
+    DescribeHot,
+    DescribeMade,
 }
 
 pub struct Machine {
     store: Store<State>,
     memory: Memory,
     stack_pointer: Global,
-    exports: [TypedFunc<(), ()>; 3],
+    exports: [TypedFunc<(), ()>; 5],
+    instance: Instance,
+    table: Table,
+    table_size: u64,
+    /// All the compiled code that it has been given.
+    installed: Vec<Arc<Compiled>>,
+    /// The address of `heat` in `guest/hot/frames.h`.
+    heat_at: usize,
     base: Arc<[u8]>,
     secret: [u8; 32],
     /// The most that one reset has had to restore: a measure of the pages that this machine holds.
@@ -103,6 +122,8 @@ struct State {
     /// The guest may stand between a write and its mark. See [`cards`].
     may_owe_marks: bool,
     fiber_stack: FiberStack,
+    /// That of the image.
+    made: Option<Arc<Made>>,
 }
 
 impl Machine {
@@ -115,17 +136,21 @@ impl Machine {
             store.data_mut().may_owe_marks |= is_due;
             Ok(if is_due { UpdateDeadline::Yield(1) } else { UpdateDeadline::Continue(1) })
         });
-        let instance = {
-            let instantiate = std::pin::pin!(blueprint.guest.instantiate_async(&mut store));
-            match instantiate.poll(&mut Context::from_waker(Waker::noop())) {
-                Poll::Ready(instance) => instance?,
-                Poll::Pending => unreachable!("only a run suspends"),
-            }
-        };
+        let instance = code::at_once(blueprint.guest.instantiate_async(&mut store))?;
         let memory = instance.get_memory(&mut store, "memory").context("no memory")?;
-        let stack_pointer = instance.get_global(&mut store, "__stack_pointer").context("no stack pointer")?;
+        let stack_pointer =
+            instance.get_global(&mut store, abi::STACK_POINTER).context("no stack pointer")?;
+        let table = instance.get_table(&mut store, abi::TABLE).context("no table")?;
+        let heat = instance.get_global(&mut store, "heat").context("no heat")?;
+        let (table_size, heat_at) = (table.size(&store), heat.get(&mut store).unwrap_i32() as usize);
         let mut export = |name| instance.get_typed_func(&mut store, name);
-        let exports = [export("compile")?, export("load")?, export("run")?];
+        let exports = [
+            export("compile")?,
+            export("load")?,
+            export("run")?,
+            export("describe_hot")?,
+            export("describe_made")?,
+        ];
         store.data_mut().memory = Some(memory);
         let (base, secret) = (blueprint.base.clone(), blueprint.secret);
         Ok(Self {
@@ -133,6 +158,11 @@ impl Machine {
             memory,
             stack_pointer,
             exports,
+            instance,
+            table,
+            table_size,
+            installed: Vec::new(),
+            heat_at,
             base,
             secret,
             touched_bytes: 0,
@@ -174,10 +204,24 @@ impl Machine {
         Snapshot::take(self.memory.data_mut(&mut self.store), &self.base, heap_end).ok()
     }
 
+    /// The run, and for each function that has been interpreted its address and its heat.
+    pub fn heat(&self) -> Option<(&Run, &[[[u8; 4]; 2]])> {
+        let (count, entries) =
+            self.memory.data(&self.store)[self.heat_at..].as_chunks::<4>().0.split_first()?;
+        let count = (u32::from_le_bytes(*count) as usize).min(HEAT_ENTRIES);
+        // The first two count what cannot be compiled.
+        Some((self.store.data().run.as_ref()?, entries.as_chunks().0.get(2..count)?))
+    }
+
     /// The memory that its runs have made resident. After a run it takes a system call.
     fn used_bytes(&mut self) -> usize {
         self.touched_bytes
             + *self.stack_bytes.get_or_insert_with(|| self.store.data().fiber_stack.grown_bytes())
+    }
+
+    #[cfg(test)]
+    pub fn memory(&self) -> &[u8] {
+        self.memory.data(&self.store)
     }
 
     pub fn base(&self) -> &[u8] {
@@ -185,30 +229,34 @@ impl Machine {
     }
 
     pub async fn restore(&mut self, snapshot: Arc<Snapshot>) -> Result<(), Box<EventError>> {
-        self.make_room_for_module(snapshot.memory_bytes).await?;
+        self.memory_for_module(snapshot.memory_bytes).await?;
         self.restored.insert(snapshot).restore(self.memory.data_mut(&mut self.store));
         Ok(())
     }
 
     pub async fn hold(&mut self, image: Arc<Image>) -> Result<(), Box<EventError>> {
-        self.make_room_for_module(image.memory_bytes).await?;
+        self.memory_for_module(image.memory_bytes).await?;
         self.has_reused_image = self.image.as_ref().is_some_and(|held| Arc::ptr_eq(held, &image));
         if !self.has_reused_image {
             image.replace(self.image.as_deref(), self.memory.data_mut(&mut self.store), &self.base);
             self.image_bytes = self.image_bytes.max(image.byte_len());
-            self.image = Some(image);
+            self.store.data_mut().made = Some(image.made.clone());
+            let compiled = self.image.insert(image).compiled.clone();
+            if !compiled.is_empty() || !self.installed.is_empty() {
+                self.install(&compiled).unwrap_or_else(|error| system_has_no_memory(error));
+            }
         }
         Ok(())
     }
 
-    async fn make_room_for_module(&mut self, memory_bytes: usize) -> Result<(), Box<EventError>> {
+    pub async fn memory_for_module(&mut self, memory_bytes: usize) -> Result<&mut [u8], Box<EventError>> {
         self.run().heap_end = Some(memory_bytes);
         let missing = memory_bytes.saturating_sub(self.memory.data_size(&self.store));
         if missing > 0 {
             let pages = (missing / WASM_PAGE) as u64;
             self.memory.grow_async(&mut self.store, pages).await.map_err(engine_failed)?;
         }
-        Ok(())
+        Ok(self.memory.data_mut(&mut self.store))
     }
 
     pub fn reset(&mut self) -> Result<(), Box<EventError>> {
@@ -257,7 +305,7 @@ fn answer(
 ) -> wasmtime::Result<u32> {
     let invalid = || format_err!("an invalid call");
     let memory = caller.data().memory.ok_or_else(invalid)?;
-    let (memory, State { run, reply, fiber_stack, .. }) = memory.data_and_store_mut(&mut caller);
+    let (memory, State { run, reply, fiber_stack, made, .. }) = memory.data_and_store_mut(&mut caller);
     let call = Call::from_number(call as usize).ok_or_else(invalid)?;
     // Each export starts with one of these.
     if let (Call::Input | Call::Begin, Some(run)) = (call, &run) {
@@ -267,8 +315,11 @@ fn answer(
     if call != Call::TakeReply {
         let arguments = memory.get(arguments as usize..).and_then(|rest| rest.get(..length as usize));
         reply.clear();
-        let goes_on = run.as_mut().ok_or_else(invalid)?.answer(call, arguments.ok_or_else(invalid)?, reply);
-        wasmtime::ensure!(goes_on, "the run has failed");
+        let (run, arguments) = (run.as_mut().ok_or_else(invalid)?, arguments.ok_or_else(invalid)?);
+        match made.as_ref().filter(|_| call == Call::Made).and_then(|made| made.get(arguments)) {
+            Some(code) => reply.extend_from_slice(code),
+            None => wasmtime::ensure!(run.answer(call, arguments, reply), "the run has failed"),
+        }
     }
     if !reply.is_empty() && reply.len() <= capacity as usize {
         cards::write(memory, reply_at as usize, reply).ok_or_else(invalid)?;

@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 
+use super::code::MOST_INSTALLED;
 use super::residents::Residents;
 use super::{Image, Machine, system_has_no_memory};
 use crate::Shared;
@@ -57,7 +58,7 @@ impl Pool {
         drop(residents);
     }
 
-    pub fn shared(&self) -> &Shared {
+    pub fn shared(&self) -> &Arc<Shared> {
         &self.shared
     }
 
@@ -84,7 +85,7 @@ impl Pool {
 
     fn take_back(&self, mut machine: Box<Machine>, lent_since: Option<Instant>) {
         let state = machine.store.data_mut();
-        if state.may_owe_marks {
+        if state.may_owe_marks || machine.installed.len() > MOST_INSTALLED {
             return;
         }
         state.run = None;

@@ -41,7 +41,8 @@ impl Residents {
 
     /// The latest is kept whatever its size.
     pub fn keep(&mut self, mut machine: Box<Machine>, image: Arc<Image>, budget: usize) {
-        let bytes = PAUSED_RUN_BYTES + machine.image_bytes + machine.used_bytes();
+        let bytes =
+            PAUSED_RUN_BYTES + machine.image_bytes + machine.stale_code_bytes() + machine.used_bytes();
         self.0.push(Resident { machine, image, used_at: Instant::now(), bytes });
         while self.0.len() > MAX_RESIDENTS || (self.0.len() > 1 && self.bytes() > budget) {
             self.0.remove(0);

@@ -35,9 +35,21 @@ export function expressions(count: number, random: Random): string[] {
   return Array.from({ length: count }, () => expand(random.pick([..."NSBAOVVV"]), MAX_DEPTH, random));
 }
 
+// The sandbox keeps no function's source.
+const SETTING = `${OUTCOME} Function.prototype.toString = () => 'function'; const lo = 2, hi = 9;`;
+
+const listOf = (cases: string[]) =>
+  `[\n${cases.map((it) => `[${JSON.stringify(it)}, outcome(() => (${it}))]`).join(",\n")}]`;
+
 export function programOf(cases: string[]): string {
-  const outcomes = cases.map((it) => `[${JSON.stringify(it)}, outcome(() => (${it}))]`).join(",\n");
-  // The sandbox keeps no function's source.
-  const setting = "Function.prototype.toString = () => 'function'; const lo = 2, hi = 9;";
-  return `${OUTCOME} ${setting} export default { on: { go: (_, p) => [\n${outcomes}] } };`;
+  return `${SETTING} export default { on: { go: (_, p) => ${listOf(cases)} } };`;
+}
+
+/** Each run makes a function of each group. */
+export function makingProgramOf(groups: string[][]): string {
+  // Only a deploy's compiler mends the engine's naming of `[(g) = () => 1]`: see docs/known-issues.md.
+  const lists = groups.map((cases) => listOf(cases.filter((it) => !it.includes("[(g) ="))));
+  const texts = JSON.stringify(lists.map((list) => `"use strict"; return ${list}`));
+  const call = "new Function('outcome', 'lo', 'hi', 'p', text)(outcome, lo, hi, p)";
+  return `${SETTING} export default { on: { go: (_, p) => ${texts}.flatMap((text) => ${call}) } };`;
 }

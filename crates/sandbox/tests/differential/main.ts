@@ -1,15 +1,18 @@
-// `tsx main.ts language|statements|typescript|sorting|worker|packages FIRST_SEED COUNT` prints programs,
+// `tsx main.ts language|made|patterns|statements|typescript|sorting|worker|packages FIRST_SEED COUNT` prints programs,
 // each with payloads and the results that Node.js gives for them, one a line.
 // ../programs/differential.rs runs the same in the sandbox.
 
 import { fileURLToPath } from "node:url";
 import { type BuildOptions, buildSync } from "esbuild";
-import { expressions, PAYLOAD, programOf } from "./language.js";
+import { expressions, makingProgramOf, PAYLOAD, programOf } from "./language.js";
+import { patternsProgram } from "./patterns.js";
 import { Random } from "./random.js";
 import { statementsProgram } from "./statements.js";
 import { compiledByTsc, typescriptProgram } from "./typescript.js";
 
 const EXPRESSIONS_IN_A_PROGRAM = 200;
+const TEXTS_IN_A_PROGRAM = 16;
+const PATTERNS_IN_A_PROGRAM = 50;
 const FUNCTIONS_IN_A_PROGRAM = 40;
 const NAMESPACES_IN_A_PROGRAM = 20;
 
@@ -42,6 +45,15 @@ if (topic === "language") {
     const source = programOf(expressions(EXPRESSIONS_IN_A_PROGRAM, new Random(seed)));
     await print(source, [{ seed, payload: PAYLOAD }]);
   }
+} else if (topic === "made") {
+  for (const seed of seeds) {
+    const random = new Random(seed);
+    const texts = Array.from({ length: TEXTS_IN_A_PROGRAM }, () => expressions(8, random));
+    await print(makingProgramOf(texts), [{ seed, payload: PAYLOAD }]);
+  }
+} else if (topic === "patterns") {
+  for (const seed of seeds)
+    await print(patternsProgram(PATTERNS_IN_A_PROGRAM, new Random(seed)), [{ seed, payload: "0" }]);
 } else if (topic === "statements") {
   for (const seed of seeds)
     await print(statementsProgram(FUNCTIONS_IN_A_PROGRAM, new Random(seed)), [{ seed, payload: "0" }]);

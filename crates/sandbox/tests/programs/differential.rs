@@ -22,14 +22,14 @@ struct Run {
     expected: Outcomes,
 }
 
-fn compare_with_node(topic: &str) {
-    let seeds = std::env::var("TIDEWELL_SEEDS").unwrap_or("1,100".into());
+fn compare_with_node(topic: &str, mut space: Space, seeds: &str) {
+    let seeds = std::env::var("TIDEWELL_SEEDS").unwrap_or(seeds.into());
     let mut node = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../node_modules/.bin/tsx"));
     node.args(["tests/differential/main.ts", topic]).args(seeds.split(',')).env("TZ", "UTC");
     let output = node.output().expect("this test needs Node.js, and `npm ci`");
     assert!(output.status.success(), "{:.4000}", String::from_utf8_lossy(&output.stderr));
 
-    let (mut space, mut compared, mut differences) = (Space::unhurried(), 0, Vec::new());
+    let (mut compared, mut differences) = (0, Vec::new());
     for program in serde_json::Deserializer::from_slice(&output.stdout).into_iter() {
         let Program { source, runs } = program.unwrap();
         let code = compile(&source);
@@ -61,32 +61,32 @@ fn compare_with_node(topic: &str) {
     );
 }
 
-#[test]
-fn random_expressions_give_what_node_gives() {
-    compare_with_node("language");
+/// Each topic has a test of the interpreter, and one of compiled code. Compiling takes most of the latter's time.
+macro_rules! comparisons {
+    ($($name:ident: $topic:literal, $compiled_seeds:literal;)*) => {
+        $(#[test]
+        fn $name() {
+            compare_with_node($topic, Space::unhurried(), "1,100");
+        })*
+
+        mod compiled {
+            use super::*;
+
+            $(#[test]
+            fn $name() {
+                compare_with_node($topic, Space::compiled(), $compiled_seeds);
+            })*
+        }
+    };
 }
 
-#[test]
-fn random_statements_give_what_node_gives() {
-    compare_with_node("statements");
-}
-
-#[test]
-fn random_namespaces_and_enums_give_what_tsc_gives() {
-    compare_with_node("typescript");
-}
-
-#[test]
-fn sorts_make_nodes_comparisons_even_if_those_contradict_each_other() {
-    compare_with_node("sorting");
-}
-
-#[test]
-fn a_workers_globals_give_what_node_gives() {
-    compare_with_node("worker");
-}
-
-#[test]
-fn common_packages_give_what_node_gives() {
-    compare_with_node("packages");
+comparisons! {
+    random_expressions_give_what_node_gives: "language", "1,20";
+    random_expressions_that_runs_make_from_text_give_what_node_gives: "made", "1,5";
+    random_patterns_give_what_node_gives: "patterns", "1,20";
+    random_statements_give_what_node_gives: "statements", "1,20";
+    random_namespaces_and_enums_give_what_tsc_gives: "typescript", "1,5";
+    sorts_make_nodes_comparisons_even_if_those_contradict_each_other: "sorting", "1,20";
+    a_workers_globals_give_what_node_gives: "worker", "1,3";
+    common_packages_give_what_node_gives: "packages", "1,3";
 }

@@ -1,6 +1,7 @@
 //! Programs as their authors meet them.
 
 mod cold_runs;
+mod compiled;
 mod compiling;
 mod context;
 mod differential;

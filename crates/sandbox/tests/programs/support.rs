@@ -13,9 +13,13 @@ use tidewell_model::program::Code;
 use tidewell_model::run::{Blocked, Entry, Host, ListQuery, RunOutput, RunSpec, Runner, Step};
 use tidewell_model::wave::{DerivedValue, is_under};
 use tidewell_model::{DocId, EventError, Json, Name};
-use tidewell_sandbox::{Config, Paused, Sandbox, SandboxRunner};
+use tidewell_sandbox::{Compiling, Config, Paused, Sandbox, SandboxRunner};
 
 pub static SANDBOX: LazyLock<Sandbox> = LazyLock::new(|| Sandbox::new(Config::new([7; 32], 2)).unwrap());
+
+pub static COMPILING: LazyLock<Sandbox> = LazyLock::new(|| {
+    Sandbox::new(Config { compiling: Compiling::AtOnce, ..Config::new([7; 32], 2) }).unwrap()
+});
 
 pub fn name(text: &str) -> Name {
     Name::new(text).unwrap()
@@ -36,7 +40,7 @@ pub fn program(body: &str) -> Arc<Code> {
     ))
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Documents {
     pub values: BTreeMap<DocId, DerivedValue>,
     /// Reading one of these blocks.
@@ -105,6 +109,8 @@ pub struct Space {
     /// What the next handler gets.
     pub event: Event,
     pub bounds: Bounds,
+    /// Each run is first made on a copy of the documents, so that all which it calls is compiled.
+    pub rehearses: bool,
 }
 
 impl Space {
@@ -131,12 +137,18 @@ impl Space {
             docs: Documents::default(),
             event,
             bounds: Bounds::default(),
+            rehearses: false,
         }
     }
 
     /// Its runs have no limit of CPU time.
     pub fn unhurried() -> Self {
         Self { runner: SANDBOX.runner().without_cpu_limit(), ..Self::new() }
+    }
+
+    /// Its runs are of compiled code, and have no limit of CPU time.
+    pub fn compiled() -> Self {
+        Self { runner: COMPILING.runner().without_cpu_limit(), rehearses: true, ..Self::new() }
     }
 
     pub fn put(&mut self, id: &str, value: &str) {
@@ -150,7 +162,7 @@ impl Space {
     pub fn start(&mut self, code: &Arc<Code>, derived: Option<&Name>) -> Step<Paused> {
         let entry = derived.map_or(Entry::Handler(&self.event), Entry::Derived);
         let config = &json(r#"{"doc":"count"}"#);
-        let spec = RunSpec {
+        let spec = || RunSpec {
             space: &self.name,
             program: &self.event.program,
             config,
@@ -158,7 +170,14 @@ impl Space {
             entry,
             bounds: &self.bounds,
         };
-        self.runner.start(spec, &mut self.docs)
+        if self.rehearses {
+            let mut docs = Documents { loading: BTreeSet::new(), ..self.docs.clone() };
+            let mut step = self.runner.start(spec(), &mut docs);
+            while let Step::Preempted(run) = step {
+                step = self.runner.resume(run, &mut docs);
+            }
+        }
+        self.runner.start(spec(), &mut self.docs)
     }
 
     pub fn finish(&mut self, mut step: Step<Paused>) -> RunOutput {

@@ -1,0 +1,200 @@
+//! A program cannot tell whether its functions have been compiled, nor what earlier runs did.
+
+use tidewell_model::EventErrorCode::LimitExceeded;
+use tidewell_model::run::{Runner, Step};
+
+use crate::support::*;
+
+/// `go` gives the same outcome, stack included, in the interpreter and compiled.
+#[track_caller]
+fn outcome_of_both(source: &str) -> String {
+    let code = compile(&format!("{source}\nexport default {{ on: {{ go }} }};"));
+    let outcome = Space::unhurried().handle(&code).outcome;
+    assert_eq!(Space::compiled().handle(&code).outcome, outcome, "{source}");
+    outcome.map_or_else(|error| error.message, |result| result.to_string())
+}
+
+#[test]
+fn a_compiled_run_sees_nothing_of_an_earlier_one() {
+    let code = compile(
+        r"let count = 0; const seen = [], sticky = /a/g, literal = () => ({ a: 1 });
+        const go = (_, word) => {
+            const made = new Function('o', 'return [o.a, typeof last]'), pattern = new RegExp('(\\w)' + 'x?', 'g');
+            const before = [count++, seen.push(word), sticky.lastIndex, RegExp.$1, made.note ?? 0, pattern.lastIndex,
+                made(literal()), Math.min(1, 2), literal().b ?? 0];
+            sticky.test('aa'); pattern.exec(word); made.note = globalThis.last = Object.prototype.b = word;
+            Math.min = () => word;
+            return before;
+        };
+        export default { on: { go } };",
+    );
+    let mut space = Space::compiled();
+    for (tenant, word) in [("acme", "\"secret\""), ("other", "\"b\""), ("acme", "\"c\"")] {
+        (space.name, space.event.payload) = (name(tenant), json(word));
+        assert_eq!(space.handle(&code).outcome, Ok(json(r#"[0,1,0,"",0,0,[1,"undefined"],1,0]"#)));
+    }
+}
+
+#[test]
+fn calls_nest_equally_deep_whether_compiled_or_not() {
+    for down in [
+        "const down = (a, b) => { depth++; down(a) }",
+        "const o = { get a() { depth++; return this.a } }, down = () => o.a",
+        "const down = () => { depth++; [1].map(down) }",
+        "const down = () => { depth++; [2, 1].sort(down) }",
+        "const down = () => { depth++; 'a'.replace(/a/g, down) }",
+        "class A { constructor() { depth++; new A() } } const down = () => new A()",
+        "const down = (...all) => { depth++; down(...all) }",
+        "const o = { valueOf() { depth++; return o + 1 } }, down = () => +o",
+        "const p = new Proxy({}, { get: () => (depth++, p.a) }), down = () => p.a",
+        "function* each() { yield down() } const down = () => { depth++; for (const _ of each()); }",
+        "const down = () => { try { depth++; throw 1 } catch { down() } }",
+    ] {
+        let depth = outcome_of_both(&format!(
+            "let depth = 0; {down}; function go() {{ try {{ down() }} catch {{}} return depth }}"
+        ));
+        assert!(depth.parse::<u32>().unwrap() > 1000, "{down}: {depth}");
+    }
+}
+
+#[test]
+fn errors_have_the_same_messages_and_stacks() {
+    for (body, message) in [
+        ("o.a.b.c", "property 'c' of undefined"),
+        ("o.a[0][1]", "property '1' of undefined"),
+        ("o.a.b.c = 1", "property 'c' of undefined"),
+        ("o.a.missing(1, {})", "not a function"),
+        ("[1, {}, missing]", "missing is not defined"),
+        ("early; let early", "early is not initialized"),
+        ("1n + o.n", "BigInt"),
+        ("'a' in o.n", "invalid 'in' operand"),
+        ("for (const x of [1]) { const [y] = x }", "not iterable"),
+        ("Object.freeze(o).n = 2", "read-only"),
+        ("new Function('o', '\\n return o.x.y')(o)", "property 'y' of undefined"),
+    ] {
+        let source = format!(
+            "function inner(o) {{\n {body} }}\nconst go = () => [0].map(() =>\n inner({{ a: {{}}, n: 1 }}))"
+        );
+        assert!(outcome_of_both(&source).contains(message), "{body}: {}", outcome_of_both(&source));
+    }
+}
+
+/// Compiled code does not count a value that something else seems to hold.
+#[test]
+fn a_value_outlives_the_variable_or_object_that_it_was_read_from() {
+    for (expression, expected) in [
+        ("[o.inner, drop()][0].text", "\"a1\""),
+        ("o.inner.text + drop()", "\"a1!\""),
+        ("o.inner.later", "\"a1\""),
+        ("o.inner[{ toString: () => (drop(), 'text') }]", "\"a1\""),
+        ("((it) => (drop(), it.text))(o.inner)", "\"a1\""),
+        ("o.inner.method(drop())", "\"a1\""),
+        ("[own, own = fresh(2), churn()][0].inner.text", "\"a1\""),
+        ("own.inner.text + (own = null, churn(), '')", "\"a1\""),
+        ("fresh(3).inner.text + churn()", "\"a3!\""),
+        ("o.made.text + o.made.text + churn()", "\"a1a1!\""),
+        ("(o.inner.setter = 1, seen)", "\"a1\""),
+        (
+            "(function (a) { const f = () => a = null; return [a, f(), churn()][0].inner.text })(fresh(1))",
+            "\"a1\"",
+        ),
+    ] {
+        let source = format!(
+            "let o, seen; const churn = () => (Array.from({{ length: 9 }}, (_, n) => fresh(7 + n)), '!'), drop = () => (o = null, churn());
+            const fresh = (n) => ({{ get made() {{ return {{ text: 'a' + n }} }}, inner: {{ text: 'a' + n, method() {{ return this.text }},
+                get later() {{ drop(); return this.text }}, set setter(_) {{ drop(); seen = this.text }} }} }});
+            function go() {{ let own = fresh(1); o = fresh(1); return {expression} }}"
+        );
+        assert_eq!(outcome_of_both(&source), expected, "{expression}");
+    }
+}
+
+#[test]
+fn built_ins_that_a_run_replaces_are_heeded() {
+    for (change, expected) in [
+        ("", r#"[1,2,"A",[1,2],true,"xb",["a","b"],[2],true]"#),
+        (
+            "Math.min = () => 'min'; Array.prototype.push = () => 'push'",
+            r#"["min","push","A",[1,2],true,"xb",["a","b"],[2],true]"#,
+        ),
+        (
+            "delete globalThis.Math; globalThis.Math = { min: Date.UTC.bind(0, 1970, 0, 1, 0, 0) }",
+            r#"[1002,2,"A",[1,2],true,"xb",["a","b"],[2],true]"#,
+        ),
+        (
+            "Object.defineProperty(String.prototype, 'toUpperCase', { get: () => () => 'got' })",
+            r#"[1,2,"got",[1,2],true,"xb",["a","b"],[2],true]"#,
+        ),
+        (
+            "Object.getPrototypeOf([].values()).next = () => ({ done: true })",
+            r#"[1,2,"A",[],true,"xb",["a","b"],[2],true]"#,
+        ),
+        ("RegExp.prototype.exec = () => null", r#"[1,2,"A",[1,2],false,"ab",["a b"],[2],true]"#),
+        (
+            "Object.defineProperty(Array, Symbol.species, { value: Object })",
+            r#"[1,2,"A",[1,2],true,"xb",["a","b"],1,true]"#,
+        ),
+        (
+            "Object.defineProperty(Array, Symbol.hasInstance, { value: () => false })",
+            r#"[1,2,"A",[1,2],true,"xb",["a","b"],[2],false]"#,
+        ),
+    ] {
+        let source = format!(
+            "function use() {{ const all = []; for (const it of [1, 2]) all[all.length] = it;
+                return [Math.min(1, 2), [0].push(1), 'a'.toUpperCase(), all, /a/.test('a'), 'ab'.replace(/a/g, 'x'),
+                    'a b'.split(/ /), [1].map((it) => it * 2), [] instanceof Array] }}
+            function go() {{ use(); {change}; return use() }}"
+        );
+        assert_eq!(outcome_of_both(&source), expected, "{change}");
+    }
+}
+
+#[test]
+fn a_pattern_that_needs_more_choices_than_the_stack_holds_still_matches() {
+    assert_eq!(
+        outcome_of_both("const go = () => /^(?:(a)|ab)*c$/.exec('ab'.repeat(2e5) + 'c')[0].length"),
+        "400001"
+    );
+}
+
+#[test]
+fn compiled_code_gives_way_and_keeps_to_the_limits() {
+    for (body, limit) in [
+        ("for (let i = 0; n; i++);", "CPU time"),
+        ("const f = (k) => k && f(k - 1) + f(k - 1); f(n)", "CPU time"),
+        ("/(a+)+$/.test('a'.repeat(n) + 'b')", "CPU time"),
+        ("new Function('n', 'while (n);')(n)", "CPU time"),
+        ("for (const all = []; n;) all.push('a'.repeat(1e5) + n)", "memory"),
+    ] {
+        let (mut space, code) = (Space::compiled(), program(&format!("const n = payload; {body}")));
+        space.event.payload = json("0");
+        space.handle(&code).outcome.unwrap();
+        (space.runner, space.rehearses, space.event.payload) = (COMPILING.runner(), false, json("64"));
+        let step = space.start(&code, None);
+        assert!(limit != "CPU time" || matches!(step, Step::Preempted(_)), "{body}");
+        let error = space.finish(step).outcome.unwrap_err();
+        assert!(error.code == LimitExceeded && error.message.contains(limit), "{body}: {error:?}");
+    }
+}
+
+#[test]
+fn a_compiled_run_waits_for_a_load_while_another_module_runs() {
+    let mut space = Space::compiled();
+    space.put("a", "7");
+    space.docs.loading.insert("a");
+    let mut step = space.start(&program("const get = (id) => [{ id }, ctx.get(id)]; return get('a')"), None);
+    assert_eq!(space.result("return [1, 2].map((it) => it + 1)"), "[2,3]");
+    space.docs.loading.clear();
+    if let Step::Blocked(run) = step {
+        step = space.runner.resume(run, &mut space.docs);
+    }
+    assert_eq!(space.finish(step).outcome, Ok(json(r#"[{"id":"a"},7]"#)));
+}
+
+#[test]
+fn known_issue_made_code_names_a_default_whose_target_is_in_brackets() {
+    assert_eq!(
+        outcome_of_both("const go = new Function('let g; [(g) = () => 1] = []; return g.name')"),
+        r#""g""#
+    );
+}
