@@ -23,6 +23,11 @@ A store that had been relieved took nothing for a minute. In the next run that b
 
 A store whose writes have lately waited for its disk takes nothing. Its queues are empty because its calls are parked. While nine machines were loaded, all of them stalled, and fifteen shards went round among them.
 
+Nor does a store take anything within 10 s of its own overload. Under a bulk load, which fills whatever room there is, stores are overloaded in turns.
+
+Two of three stores had each given one shard away during such a load. That barred both from their shares for ten minutes, and after a join their teammate led 14 shards against their 6 and 4. So the bar now also ends
+once a store has had ample slack for a minute. A weak machine that leads little has that too, and would be given shards and relieved of them for ever, so the minute doubles with each relief.
+
 ## A robbed machine has a bad tail and short queues
 
 The healthy ones of the nine reported waits of 1 to 3 ms, and a robbed one 10. The measure is the median lane, so that one hot space is no reason to move. But a host stops one core at a time, with whatever thread is on it, and an event passes through five threads.

@@ -9,6 +9,8 @@ use crate::protocol::{Activity, Appetite};
 
 /// A store that has been relieved gets its share back only while it is less busy than this.
 const ROOMY: f64 = 0.65;
+/// Or once it has had this much slack for a while, which is twice as long after each further relief.
+const AT_EASE: f64 = 0.18;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Condition {
@@ -23,7 +25,12 @@ pub(super) struct Condition {
     /// For how long it has wanted no further shard to lead.
     pub sated_for: Millis,
     pub full_for: Millis,
+    /// For so much longer, it has too lately been overloaded to relieve another.
+    pub recovers_for: Millis,
     relieved_until: Option<Millis>,
+    /// The spells in which it has been relieved, and for how much longer it has since been at ease than not.
+    reliefs: u32,
+    at_ease_for: Millis,
     /// Until then it relieves another only with ample slack, or a nearly full cluster would pass its shards round.
     pub spared_until: Millis,
     /// One of its copies was stuck. Until then it gets a copy only if no other store can make up for a loss.
@@ -46,6 +53,15 @@ impl Condition {
             Appetite::Overloaded => (self.waited_for + elapsed).min(policy.lasting),
             Appetite::Sated | Appetite::Willing => self.waited_for.saturating_sub(elapsed),
         };
+        self.recovers_for = match appetite {
+            Appetite::Overloaded => policy.rest,
+            Appetite::Sated | Appetite::Willing => self.recovers_for.saturating_sub(elapsed),
+        };
+        self.at_ease_for = match self.slack >= AT_EASE {
+            true => self.at_ease_for + elapsed,
+            false => self.at_ease_for.saturating_sub(elapsed),
+        };
+        self.relieved_until.take_if(|_| self.at_ease_for >= (policy.lasting / 4) << self.reliefs);
         self.sated_for = if appetite == Appetite::Willing { 0 } else { self.sated_for + elapsed };
         self.full_for = if activity.room == Some(0) { self.full_for + elapsed } else { 0 };
     }
@@ -58,6 +74,8 @@ impl Condition {
     /// An order takes a leadership or a copy from the store.
     pub fn give_up(&mut self, now: Millis, reason: Reason, policy: &Policy) {
         if matches!(reason, Reason::Waiting | Reason::Overload) {
+            self.reliefs = (self.reliefs + u32::from(!self.is_relieved(now))).min(8);
+            self.at_ease_for = 0;
             (self.relieved_until, self.spared_until) =
                 (Some(now + policy.respite()), now + policy.lasting / 2);
         }

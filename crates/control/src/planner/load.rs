@@ -39,7 +39,7 @@ pub(super) fn has_room(subject: &Subject, fleet: &Fleet, taker: &Store, part: f6
 
 /// While a store's writes wait for its disk, its queues are empty, although it has all the work that it can do.
 fn is_willing(store: &Store) -> bool {
-    store.is_open && !store.stalls && store.appetite == Appetite::Willing
+    store.is_open && !store.stalls && store.condition.recovers_for == 0 && store.appetite == Appetite::Willing
 }
 
 /// To each copy that could lead the shard, the least busy first.

@@ -338,3 +338,33 @@ fn a_taker_that_looks_busy_has_room_if_its_queues_show_slack_and_its_disk_keeps_
     };
     assert_eq!([relieves(180, false), relieves(20, false), relieves(180, true)], [true, false, false]);
 }
+
+#[test]
+fn a_relieved_store_that_is_at_ease_again_gets_its_share_back_after_a_minute_and_ever_later() {
+    let (mut cluster, slow) = (grown_to(3), store(0).id());
+    fill(&mut cluster, 600, Space { load: 2, bytes: 0 });
+    cluster.slack = 250;
+    for minutes in [1, 2, 4] {
+        cluster.appetites.insert(slow, Appetite::Overloaded);
+        cluster.run(4_000);
+        cluster.appetites.clear();
+        cluster.run(minutes * 60_000 - 5_000);
+        assert!(led_by(&cluster, slow) < 7);
+        cluster.run(25_000);
+        assert_eq!(leaders(&cluster), (8, 8));
+    }
+}
+
+#[test]
+fn stores_that_are_overloaded_in_turns_pass_no_shards_round() {
+    let mut cluster = grown_to(3);
+    fill(&mut cluster, 600, Space { load: 2, bytes: 0 });
+    cluster.slack = 250;
+    cluster.appetites = (0..3).map(|number| (store(number).id(), Appetite::Overloaded)).collect();
+    let before = cluster.transfers;
+    for turn in 0..30 {
+        cluster.run(3_000);
+        cluster.appetites = [(store(turn % 3).id(), Appetite::Overloaded)].into();
+    }
+    assert_eq!(cluster.transfers, before);
+}
