@@ -84,7 +84,7 @@ The slow node took shards back to relieve the others, so a store that has been r
 `tidewell-lab sim --calm` passed 32 seeds. With relief from 63% busy put back, seed 0 fails, since a store with a neighbour never lets the cluster settle. With shedding at the first report of a full disk, seed 2 fails.
 A respite of 15 s, like the old probation, does not fail seed 1: a simulated starved store stays slow even when it leads nothing, so it is never given a shard back.
 
-## Founders with one core begin with few shards
+## Slow founders kept electing
 
 Three very slow founders drowned in their own 25 groups. With all work eight times as dear, and 27 nodes joining at once, they were saturated, and stepped down about a hundred times for want of a quorum.
 Each row is eight starts of `a_slow_fleet_of_thirty_stops_moving_shards_after_an_overload`.
@@ -96,12 +96,28 @@ Each row is eight starts of `a_slow_fleet_of_thirty_stops_moving_shards_after_an
 | 24 first shards, and no wish for 96 in a small fleet | 4 | 77 to 149 s |
 | 6 first shards, which the planner spreads and then splits | 0 | 36 to 55 s |
 
-So fewer than six founding stores begin with two shards each if any has one core. Larger machines keep their eight, and need no splits at the start. So do six founders or more, whose teams are found in the first shards.
-The node that is asked cannot go by its own cores, since two that are asked at once must lay out the same map. Each seed therefore says whether it has one core, in a new kind of answer that it never sends to 0.5.0.
+The last was kept for a while, in "Found with few shards where a founder has one core". It only hid the cause. We had blamed the groups, and then their heartbeats to new members. A count of packets showed that a founder, which can handle 555 a second, had 640 before it had any new member:
+
+| Packets a second | What | Change |
+|---|---|---|
+| 245 | Each newcomer's lanes probed executors. It was not on its own map yet, so the founders were all that it knew. | A store probes nobody until it is on the map, or leads a shard. |
+| 125 | Each newcomer missed the controller, and so called on every store that it knew, twice a second. | A newcomer only greets its seeds, as those of a large cluster do. |
+| 220 | Each group without a leader asked for votes again after a random pause of its own, and so in a packet of its own. | A node's groups try again at the same moments. |
+
+All three last until there is a controller, and keep one from being elected. The third can strike any starved cluster. Six seeds of `sim --machines 30 --slowdown 8 --start-over 0s`, with 24 first shards:
+
+| Change | Seconds until settled | Leaders that stepped down |
+|---|---|---|
+| None | 63, 83, 85, 242, and twice over 300 | 0 to 154 |
+| No probes | 62 to 98 | 0 to 4 |
+| No calls | 49 to 82 | 0 to 5 |
+| Votes together | 50 to 91 | 0 to 7 |
+| **All three** | 64 to 86 | None |
+
+So every cluster is founded with eight shards a store again. These founders settle 30 s later than with two, since they have more to give away.
 
 ## Not solved
 
-- Founders with several cores that are as slow as those above still begin with eight shards each. That was not simulated.
 - The slow fleet under five times its load was not run to its end.
 - Until a cluster is finalized, a taker's room is priced by its own busy time alone, and stalling stores are not known.
 

@@ -117,8 +117,6 @@ pub(crate) enum ToMember {
         status: ClusterStatus,
         cut_links: Vec<Vec<NodeId>>,
     },
-    /// To a build that has version 6: a `NoCluster` from a seed with one core.
-    NoClusterOnOneCore(Unmapped, usize),
 }
 
 /// A node that has no map.
@@ -129,9 +127,6 @@ pub(crate) struct Unmapped {
     pub seeds: Option<BTreeSet<NodeId>>,
     pub holds_copies: bool,
     pub versions: Versions,
-    /// Travels as the kind of the message.
-    #[serde(skip)]
-    pub has_one_core: bool,
 }
 
 /// Orders what one start of a node has sent, which may arrive by different ways.

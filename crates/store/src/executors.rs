@@ -140,6 +140,8 @@ pub struct Executors {
     in_touch_since: Millis,
     ticked_at: Millis,
     next_round: Millis,
+    /// This store is on the map.
+    pub is_mapped: bool,
 }
 
 impl Executors {
@@ -155,10 +157,12 @@ impl Executors {
             in_touch_since: 0,
             ticked_at: 0,
             next_round: 0,
+            is_mapped: false,
         }
     }
 
     pub fn on_map(&mut self, change: &MapChange) {
+        self.is_mapped |= change.nodes.iter().any(|info| info.id() == self.node);
         for info in change.nodes.iter().filter(|info| info.role.executes()) {
             let id = info.id();
             self.preference.remove(&self.rank(id));

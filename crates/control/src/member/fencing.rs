@@ -105,7 +105,6 @@ impl Member {
 
     /// A node has shown its badge, whether or not the link was then refused.
     pub fn shown(&mut self, peer: NodeId, theirs: &Badge) {
-        self.note_build(peer, theirs.versions);
         let (me, ours) = (self.info.id(), self.badge());
         self.fencing.has_doubt |= theirs.is_store && !ours.fences.is_subset(&theirs.fences);
         if self.atlas.is_fenced || ours.is_fenced_by(me, peer, theirs) {

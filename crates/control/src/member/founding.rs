@@ -7,12 +7,10 @@ use std::collections::BTreeSet;
 
 use rand::Rng;
 use tidewell_model::cluster::{Answer, ClusterId, NodeInfo};
-use tidewell_model::version::{SIXTH, Versions};
 use tidewell_model::{ApiError, ErrorCode, Millis, NodeId};
 
 use super::{Member, MemberAction};
 use crate::atlas::{Entry, GENESIS_VERSION};
-use crate::planner::LEAST_STORES;
 use crate::protocol::{ToMember, Unmapped};
 use crate::{COPIES, genesis};
 
@@ -69,14 +67,6 @@ impl Member {
         self.actions.push(MemberAction::Answer { number, answer });
     }
 
-    pub(super) fn note_build(&mut self, peer: NodeId, versions: Versions) {
-        if versions.newest < SIXTH {
-            self.older_builds.insert(peer);
-        } else {
-            self.older_builds.remove(&peer);
-        }
-    }
-
     fn already_founded(&self) -> ApiError {
         let id = self.atlas.cluster().map(|id| format!(", with the id {id}")).unwrap_or_default();
         ApiError::new(ErrorCode::AlreadyFounded, format!("the cluster has been founded already{id}"))
@@ -107,12 +97,7 @@ impl Member {
         tracing::info!(%id, "founding a cluster");
         let (stores, version) = (stores_among(seeds), seeds.iter().map(|seed| seed.versions.newest).min());
         let machines = BTreeSet::from_iter(stores.iter().map(|it| &it.machine)).len();
-        // Electing many groups' leaders while a fleet joins can saturate one core for minutes, so the planner splits the
-        // empty shards afterwards. Founders that form teams keep the many shards, which their teams are found in.
-        let is_small = stores.len() < LEAST_STORES
-            && seeds.iter().any(|seed| seed.has_one_core && seed.info.role.stores());
-        let wanted = if is_small { genesis::FEW_SHARDS_PER_STORE } else { self.shards_per_store };
-        let shards = genesis::shards_per_store(wanted, version.unwrap_or_default(), machines);
+        let shards = genesis::shards_per_store(self.shards_per_store, version.unwrap_or_default(), machines);
         let mut map = genesis::lay_out_with(&stores, Some(id), shards);
         if let Some(entry) = Entry::founded_at(version) {
             map.insert(GENESIS_VERSION, entry);

@@ -203,13 +203,10 @@ impl Member {
     pub(super) fn welcome(&mut self, newcomer: NodeId, role: Role) {
         let answer = if !self.has_map() {
             let (info, seeds) = (self.info.clone(), self.all_seeds());
-            let Self { holds_copies, has_one_core, .. } = *self;
-            let seed = Unmapped { info, seeds, holds_copies, versions: crate::VERSIONS, has_one_core };
-            if has_one_core && !self.older_builds.contains(&newcomer) {
-                ToMember::NoClusterOnOneCore(seed, self.crowd(newcomer))
-            } else {
-                ToMember::NoCluster(seed, self.crowd(newcomer))
-            }
+            ToMember::NoCluster(
+                Unmapped { info, seeds, holds_copies: self.holds_copies, versions: crate::VERSIONS },
+                self.crowd(newcomer),
+            )
         } else if let Some(other) = self.stand_in(newcomer, role) {
             mark!("a seed refers a newcomer onward");
             self.greetings.crowd.clear();

@@ -14,7 +14,7 @@ mod roll_call;
 mod surveying;
 mod whereabouts;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -107,9 +107,6 @@ pub struct Member {
     actions: Vec<MemberAction>,
     /// For a cluster that it founds.
     pub shards_per_store: usize,
-    pub has_one_core: bool,
-    /// The peers whose builds lack version 6.
-    older_builds: BTreeSet<NodeId>,
 }
 
 impl Member {
@@ -149,8 +146,6 @@ impl Member {
             leaving: None,
             actions: Vec::new(),
             shards_per_store: crate::Policy::default().shards_per_store,
-            has_one_core: false,
-            older_builds: BTreeSet::new(),
         };
         member.fencing.has_past = holds_copies || member.has_map();
         // A founder has copies that no controller gave it.
@@ -247,9 +242,6 @@ impl Member {
             ToMember::Leaving { version } => self.see_off(from, version),
             ToMember::Farewell => self.leave(from),
             ToMember::Hello(role) => self.welcome(from, role),
-            ToMember::NoClusterOnOneCore(seed, crowd) => {
-                self.handle(now, from, ToMember::NoCluster(Unmapped { has_one_core: true, ..seed }, crowd));
-            }
             ToMember::NoCluster(seed, crowd) => {
                 self.seeds_without_map.insert(from, seed);
                 self.redraw_lost_map();

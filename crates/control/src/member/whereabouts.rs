@@ -41,8 +41,9 @@ impl Member {
             return;
         }
         self.whereabouts.call_at = now + BEAT;
-        // Among many stores, a survey meets some with a new map anyway.
-        let are_few = self.atlas.stores().nth(SMALL_CLUSTER).is_none();
+        // Among many stores, a survey meets some with a new map anyway. Newcomers may be a crowd, and nobody seeks them.
+        let is_newcomer = self.atlas.node(self.info.id()).is_none() && !self.holds_copies;
+        let are_few = !is_newcomer && self.atlas.stores().nth(SMALL_CLUSTER).is_none();
         let others = self.atlas.stores().filter(|&store| store != self.info.id());
         for store in others.choose_multiple(&mut self.rng, if are_few { CALLS_PER_BEAT } else { 1 }) {
             if are_few && self.info.role.stores() {

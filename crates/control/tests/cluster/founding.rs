@@ -78,19 +78,6 @@ fn nothing_is_founded_beside_a_seed_that_has_lost_its_map_and_kept_its_copies() 
 }
 
 #[test]
-fn one_founder_with_one_core_makes_the_first_shards_few_whoever_is_asked() {
-    for asked in 0..3 {
-        let (mut cluster, seeds) = empty_seeds();
-        cluster.members.get_mut(&seeds[1].id()).unwrap().has_one_core = true;
-        cluster.init(seeds[asked].id());
-        cluster.run(500);
-        assert_eq!(cluster.genesis.routes.len(), 6);
-        cluster.settle();
-        assert_eq!(cluster.shards().count(), 24);
-    }
-}
-
-#[test]
 fn one_name_for_all_seeds_founds_a_cluster_of_all_or_none() {
     for is_whole in [true, false] {
         let (mut cluster, seeds) = empty_seeds();

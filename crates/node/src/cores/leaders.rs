@@ -409,7 +409,10 @@ impl<S: View> Leaders<S> {
 
     pub(super) fn tick(&mut self) {
         let now = self.around.now.mono;
-        self.outgoing.extend(self.around.executors.tick(now).into_iter().map(|to| (to, Message::Probe)));
+        // Newcomers know only the founders, whose cores the controller needs to put them on the map.
+        if self.around.executors.is_mapped || !self.led.is_empty() {
+            self.outgoing.extend(self.around.executors.tick(now).into_iter().map(|to| (to, Message::Probe)));
+        }
         self.courier.tick(now);
         for due in Vec::from_iter(self.unopened.extract_if(.., |it| it.again_at <= now)) {
             self.begin(due.session, due.route, due.age_clock);

@@ -83,7 +83,6 @@ impl MembershipTask {
         let mut ticks = switchboard.parts().transport.ticks();
         self.seeds.own().for_each(|index| self.seeds.find(&switchboard, index));
         let cores = std::thread::available_parallelism().map_or(1, |it| it.get() as u16);
-        self.member.has_one_core = cores == 1;
         let mut crowding = Crowding::over(Duration::from_secs(1));
         loop {
             for action in self.member.take_actions() {

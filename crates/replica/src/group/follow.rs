@@ -248,7 +248,10 @@ impl<T> Group<T> {
         if context.now < self.election.campaign_at || !self.is_synced(context) {
             return;
         }
-        self.election.campaign_at = context.now + context.jittered(context.config.heartbeat_ms);
+        // All of a node's groups try again at the same moments, and so in the same packets.
+        let (period, soon) =
+            (context.config.heartbeat_ms, context.now + context.jittered(context.config.heartbeat_ms));
+        self.election.campaign_at = soon - (soon + context.config.seed % period) % period;
         self.doubt_vote();
         // A draining node stands only when nobody else has for a while: its log may be the best.
         let defers =

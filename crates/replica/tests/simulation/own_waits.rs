@@ -83,6 +83,18 @@ fn a_copy_whose_engine_stands_still_is_reported_as_stuck() {
 }
 
 #[test]
+fn a_copy_that_comes_back_after_minutes_is_not_reported_as_stuck() {
+    let mut cluster = Cluster::new(1, 3, 1, crate::serving::usual);
+    cluster.crash(2);
+    cluster.write(0);
+    cluster.run(120_000);
+    cluster.nodes[2].disk.engine.clog(true);
+    cluster.start(2);
+    cluster.await_that("it to be heard", |cluster| copy_on(cluster, 2).silent_ms == 0);
+    assert!(copy_on(&mut cluster, 2).stuck_ms < 1_000);
+}
+
+#[test]
 fn a_leader_that_waits_for_a_long_compaction_keeps_its_group_and_fills_no_memory() {
     let mut cluster = Cluster::new(1, 3, 1, crate::serving::usual);
     let (route, rows) = (cluster.core(0).route(1), rows_on(&cluster, 0));

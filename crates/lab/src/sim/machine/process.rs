@@ -66,8 +66,6 @@ impl Process {
         let saved = Atlas::from_bytes(&disk.map.lock()).unwrap_or_default();
         let mut member = Member::new(info.clone(), seeds.len(), saved, false, boot);
         member.shards_per_store = world.knobs.placement.shards_per_store;
-        // Only a fleet's work takes time, and each of its hosts is one core.
-        member.has_one_core = world.network().hosts.is_some();
         world.network().wear(info.id(), member.badge());
         hardware.conditions.lock().retired |= member.is_fenced();
         seeds
