@@ -72,3 +72,18 @@ The simulator still plays the operator after a restore, in three cases for which
 | `the_log_stays_bounded_even_with_a_member_down` | Under 150 entries throughout | Under 400 for 42 s, and under 150 for the next 50. The log is now [kept for 32 flushes](waiting-for-oneself.md) while the member may come back, which is 384 entries there. |
 | `a_busy_store_takes_a_new_copy_at_half_the_speed_…` | The pace by the Raft thread's busy share | That rule is gone. `a_new_copy_gives_way_to_events_at_either_end_…` tests its successor. |
 | `writers_are_slowed_for_a_copy_that_could_never_catch_up_…` | Its second half wrote ever more rarely while it waited for the brake | It writes at every step, as its first half does. With the rarer writes the brake no longer came on. |
+
+## Made strict again in 0.6.0
+
+[A second reader](checking-0-6.md#the-tests-that-changed) had found these looser than at a35585d0.
+
+| Test | Now |
+|---|---|
+| `uneven.rs`: a machine of half the speed, a store that is too slow, new stores' shares | The first limits again: 6 s, a speed of 0.18, and one copy. They pass as they are. |
+| `hot_spaces_in_one_shard_…` | The first load again, which failed. Neither hot space fitted beside any store's share, so they stayed together for good. A roomy store now takes a hot shard that it can bear once it has handed on half of its own. The 240 s stay, since copies wait two minutes by design. |
+| `shards_in_use_take_turns_…` | It demands relief again, in the same time. Twice as many shards may move, each a quarter of the size. |
+| `a_cluster_that_grows_…` | The two copies stay. Two stores of one zone in a team share what a third holds, so the ratio is two by design, and 19 against 40 is rounding. A copy is a quarter of what it was. |
+| `the_log_stays_bounded_…` | The first test is back beside it, for a store with little disk, which keeps no longer log. |
+| `writers_are_slowed_…` | The first workload is back as a further step. Its rare writes let the copy catch up, so it demands that, and that nobody is slowed. |
+| `new_partners_cost_no_read_…` | Exactly the 16 or 64 partners that pay for the list may cost reads. |
+| The judge of withheld answers | The seq must have leapt between the request and its reply. A listed failure has no seq, so any later leap still excuses one. |

@@ -8,7 +8,7 @@ use super::smoothed;
 use crate::protocol::{Activity, Appetite};
 
 /// A store that has been relieved gets its share back only while it is less busy than this.
-const ROOMY: f64 = 0.65;
+pub(super) const ROOMY: f64 = 0.65;
 /// Or once it has had this much slack for a while, which is twice as long after each further relief.
 const AT_EASE: f64 = 0.18;
 

@@ -131,8 +131,7 @@ impl Layout {
                 && to.is_open
                 && !to.is_relieved
                 && to.condition.sated_for < super::SETTLING_AT_WORST
-                && (load::has_room(subject, fleet, to, 1.0)
-                    || to.condition.busy <= from.condition.busy + AS_BUSY)
+                && (load::has_room(subject, fleet, to) || to.condition.busy <= from.condition.busy + AS_BUSY)
         };
         members.iter().filter(may_take).min_by_key(|to| to.weight(Scale::Leads)).map(|to| to.id)
     }

@@ -83,7 +83,7 @@ fn a_machine_of_half_the_speed_is_relieved_within_seconds_and_leads_again_once_i
     let (mut machines, slow) = (twelve(), store(5).id());
     machines.run(20);
     machines.speeds.insert(slow, 0.5);
-    machines.assert_relieved_for_good(8);
+    machines.assert_relieved_for_good(6);
     assert_eq!(
         Vec::from_iter(machines.cluster.take_orders().into_keys()),
         [(RecordKind::Handover, Reason::Waiting)]
@@ -138,9 +138,7 @@ fn a_team_of_slow_machines_gives_shards_to_other_teams_but_only_after_minutes() 
 fn hot_spaces_in_one_shard_get_machines_of_their_own() {
     let mut machines = twelve();
     let hot = [1 << 55, 2 << 55];
-    machines.cluster.spaces.extend(hot.map(|hash| (hash, Space { load: 140, bytes: 0 })));
-    machines.capacity = 400.0;
-    machines.cluster.spaces.values_mut().for_each(|it| it.load = if it.load > 2 { 170 } else { 1 });
+    machines.cluster.spaces.extend(hot.map(|hash| (hash, Space { load: 170, bytes: 0 })));
     machines.assert_relieved_for_good(240);
     let leader = |hash| machines.cluster.shards().find(|it| it.range.contains(hash)).unwrap().leader;
     assert_ne!(leader(hot[0]), leader(hot[1]));
@@ -207,7 +205,7 @@ fn new_stores_get_their_shares_although_all_machines_are_saturated() {
         (3..stores).for_each(|number| cluster.start(&store(number)));
         cluster.settle();
         let share = 3 * cluster.shards().count() / stores;
-        assert!(copies(&cluster).0 as usize + 2 >= share, "{stores} stores have {:?}", copies(&cluster));
+        assert!(copies(&cluster).0 as usize + 1 >= share, "{stores} stores have {:?}", copies(&cluster));
         assert!(
             leaders(&cluster).0 as usize + 2 >= share / 3,
             "{stores} stores lead {:?}",
@@ -219,7 +217,7 @@ fn new_stores_get_their_shares_although_all_machines_are_saturated() {
 #[test]
 fn a_new_store_that_is_too_slow_for_its_share_is_not_filled_again_and_again() {
     let (mut machines, slow) = (twelve(), store(12));
-    machines.speeds.insert(slow.id(), 0.25);
+    machines.speeds.insert(slow.id(), 0.18);
     machines.cluster.start(&slow);
     machines.run(120);
     let before = machines.changes();
@@ -237,7 +235,7 @@ fn shards_in_use_take_turns_to_change() {
         machines.run(1);
         assert!(machines.cluster.transfers - before <= 8);
     }
-    assert!(machines.cluster.transfers > 8);
+    assert_eq!(machines.run(1), 0.0);
 }
 
 /// The load of `tidewell-lab fleet` at 150 events a second for each machine, of two requests each. Other spaces are the
