@@ -17,6 +17,12 @@ macro_rules! counters {
             }
         }
 
+        impl std::ops::AddAssign<&Self> for Counters {
+            fn add_assign(&mut self, other: &Self) {
+                $(self.$name += other.$name;)*
+            }
+        }
+
         impl std::ops::Add for Counters {
             type Output = Self;
 

@@ -2,7 +2,6 @@
 
 use std::marker::PhantomData;
 
-use bytes::Bytes;
 use smallvec::SmallVec;
 use tidewell_model::event::EventId;
 use tidewell_model::storage::{Period, Table};
@@ -30,16 +29,16 @@ impl<Key, Row, Owner> Family<Key, Row, Owner> {
 
 /// What all of a space's keys start with, and the whole key of its header.
 #[derive(Clone, Debug)]
-pub struct SpacePrefix(Bytes);
+pub struct SpacePrefix(SmallVec<[u8; 40]>);
 
 impl SpacePrefix {
     pub fn of(space: &Name) -> Self {
         let mut bytes = space.space_hash().to_be_bytes().to_vec();
         space.write(&mut bytes);
-        Self(bytes.into())
+        Self(SmallVec::from_slice(&bytes))
     }
 
-    pub fn bytes(&self) -> &Bytes {
+    pub fn bytes(&self) -> &[u8] {
         &self.0
     }
 
@@ -156,31 +155,46 @@ impl KeyPart for EventId {
 
 /// An event's id among the rows of one space, which leaves out that space's name and a number's leading zeros.
 /// A local id is written without its space, so check that first.
-pub struct ShortId(SmallVec<[u8; 64]>);
+pub struct ShortId<'a> {
+    /// An effect's source and target.
+    names: Option<[&'a str; 2]>,
+    number: u64,
+    leadership: Leadership,
+}
 
-impl ShortId {
-    pub fn new(id: &EventId, own: &Name) -> Self {
-        let mut bytes = SmallVec::new();
-        let (number, leadership) = match id {
-            EventId::Local { seq, leadership, .. } => (*seq, leadership),
+impl<'a> ShortId<'a> {
+    pub fn new(id: &'a EventId, own: &Name) -> Self {
+        match id {
+            &EventId::Local { seq, leadership, .. } => Self { names: None, number: seq, leadership },
             EventId::Effect { source, target, place } => {
-                for name in [source, target] {
-                    bytes.extend_from_slice(if name == own { &[] } else { name.as_bytes() });
-                    bytes.push(0);
-                }
-                (place.number, &place.leadership)
+                let names = [source, target].map(|name| if name == own { "" } else { name.as_str() });
+                Self { names: Some(names), number: place.number, leadership: place.leadership }
             }
-        };
-        // From 1 to 8, with which no effect's id begins.
-        let length = number.max(1).ilog(256) as usize + 1;
-        bytes.push(length as u8);
-        bytes.extend_from_slice(&number.to_be_bytes()[size_of::<u64>() - length..]);
-        bytes.extend_from_slice(leadership.bytes());
-        Self(bytes)
+        }
+    }
+
+    /// From 1 to 8, with which no effect's id begins.
+    fn number_bytes(&self) -> usize {
+        self.number.max(1).ilog2() as usize / 8 + 1
     }
 }
 
-plain_key_part!(ShortId, |id| id.0);
+impl KeyPart for ShortId<'_> {
+    fn size(&self) -> usize {
+        let names = self.names.map_or(0, |[source, target]| source.len() + target.len() + 2);
+        names + 1 + self.number_bytes() + self.leadership.bytes().len()
+    }
+
+    fn write(&self, key: &mut Vec<u8>) {
+        for name in self.names.into_iter().flatten() {
+            key.extend_from_slice(name.as_bytes());
+            key.push(0);
+        }
+        key.push(self.number_bytes() as u8);
+        key.extend_from_slice(&self.number.to_be_bytes()[size_of::<u64>() - self.number_bytes()..]);
+        key.extend_from_slice(self.leadership.bytes());
+    }
+}
 
 impl<First: KeyPart, Second: KeyPart> KeyPart for (First, Second) {
     fn size(&self) -> usize {

@@ -74,7 +74,37 @@ pub fn encode_into<T: Serialize>(bytes: &mut Vec<u8>, row: &T) {
 
 /// Begins the row with its cluster's version, by which a cluster that has an earlier one refuses its backup.
 pub fn encode_at<T: Serialize>(version: Version, bytes: &mut Vec<u8>, row: &T) {
-    postcard::to_io(&(version.min(SIXTH), row), bytes).expect("rows encode");
+    append(bytes, &(version.min(SIXTH), row));
+}
+
+pub fn append(bytes: &mut Vec<u8>, value: &impl Serialize) {
+    postcard::serialize_with_flavor(value, Appending(bytes)).expect("rows encode");
+}
+
+/// Most of a row's fields are one byte, for which postcard's own outputs call `memcpy`.
+struct Appending<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appending<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match *bytes {
+            [byte] => self.0.push(byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 pub fn encoded_size<T: Serialize>(value: &T) -> usize {
@@ -117,6 +147,6 @@ pub fn decode_start<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
     (1..=SIXTH).contains(version).then(|| postcard::take_from_bytes(row).ok())?
 }
 
-fn whole<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+pub fn whole<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     tidewell_model::wire::whole(bytes).ok()
 }

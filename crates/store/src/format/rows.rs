@@ -145,7 +145,9 @@ pub const CARRIED: Family<Seq, Vec<StoredSecret>, part::Secrets> =
 pub const KEYS: Aging<[u8; 16], KeyUse, part::Keys> = Aging::new(0, b'k', "idempotency key");
 /// All that a deletion leaves of those.
 pub const FORMER_KEYS: Aging<[u8; 16], (), part::Deletion> = Aging::new(0, b'f', "idempotency key");
-pub const OUTCOMES: Aging<super::ShortId, Conclusion, part::Outcomes> = Aging::new(1, b'o', "outcome");
+pub const fn outcomes<'a>() -> Aging<super::ShortId<'a>, Conclusion, part::Outcomes> {
+    Aging::new(1, b'o', "outcome")
+}
 /// Those of formats 2 and 3, which are read where they lie.
 pub const OLD_OUTCOMES: Aging<EventId, Conclusion, part::Outcomes> = Aging::new(1, b'r', "outcome");
 

@@ -23,7 +23,9 @@ use crate::rules::Periods;
 /// So the busiest are whole first, and a quiet space's is never filled.
 const READS_PER_STEP: usize = 16;
 const STEP_INTERVAL: Millis = 10;
-const SPACES_TIDIED_PER_STEP: usize = 4;
+/// Each space is tidied about once in this while.
+const TIDYING_TAKES: Millis = 10_000;
+const MOST_TIDIED_PER_STEP: usize = 16;
 /// With its places in the map and the queues.
 const SPACE_BYTES: usize = 256;
 
@@ -59,12 +61,13 @@ pub struct KeyRow<'a> {
     pub time: KeyTime,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub enum KeyTime {
     MadeAt(UnixMs),
     /// It is no UUIDv7.
     None,
     /// The row is a copy of another, and a digest does not tell.
+    #[default]
     Unknown,
 }
 
@@ -81,6 +84,7 @@ pub struct KnownKeys {
     to_tidy: VecDeque<Name>,
     to_fill: VecDeque<(Name, Period)>,
     next_step_at: Millis,
+    tidied_until: Millis,
     bytes: usize,
     max_bytes: usize,
 }
@@ -210,7 +214,12 @@ impl KnownKeys {
             return Ok(());
         }
         self.next_step_at = now.mono + STEP_INTERVAL;
-        for _ in 0..SPACES_TIDIED_PER_STEP.min(self.to_tidy.len()) {
+        let due = now.mono.saturating_sub(self.tidied_until).min(TIDYING_TAKES) * self.to_tidy.len() as u64
+            / TIDYING_TAKES;
+        if due > 0 {
+            self.tidied_until = now.mono;
+        }
+        for _ in 0..MOST_TIDIED_PER_STEP.min(due as usize) {
             let Some(space) = self.to_tidy.pop_front() else { break };
             let is_needed = self.change(&space, |keys, _| {
                 keys.recent = keys.recent.take().and_then(|recent| recent.without_old(now.wall));

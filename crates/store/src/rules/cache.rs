@@ -75,11 +75,15 @@ impl Cache {
         self.outbox_ends.shed();
     }
 
-    pub fn keep_event(&mut self, event: Arc<Event>, limit: usize) {
-        if self.row_bytes < limit {
-            self.row_bytes += event_weight(&event);
-            self.events.insert(event.seq, event);
+    /// Returns the bytes that this has added.
+    pub fn keep_event(&mut self, event: Arc<Event>, limit: usize) -> usize {
+        if self.row_bytes >= limit {
+            return 0;
         }
+        let weight = event_weight(&event);
+        self.row_bytes += weight;
+        self.events.insert(event.seq, event);
+        weight
     }
 
     pub(super) fn event(&self, seq: Seq) -> Option<&Event> {

@@ -24,7 +24,7 @@ pub use cache::Cache;
 pub use deletion::{Erasure, being_deleted};
 pub use direct::barrier::{can_stop_a_program, values_are_behind};
 pub use direct::deploy::no_such_program;
-pub use edit::{Edit, MAX_WRITTEN_BYTES, Setting};
+pub use edit::{Edit, MAX_WRITTEN_BYTES, Setting, Subject, Yield};
 pub use effects::dates::{AFTER_ALL_DATES, CLEAR_GAP};
 pub use effects::http::{DueRequests, SHORT_BACKOFF};
 pub use effects::outbox::Trim;

@@ -1,32 +1,38 @@
 //! What a space's leader remembers of the rows that the space has for other spaces: its marks, or its outbox counters.
 //!
-//! The rows of recent partners are kept whole. A space that keeps meeting new ones also gets a list of all that have a
-//! row, at a few bytes each, so that a new partner costs no read either.
+//! The rows of recent partners are kept whole, packed side by side. A space that keeps meeting new ones also gets a list of
+//! all that have a row, at a few bytes each, so that a new partner costs no read either.
 
-use tidewell_model::{HashMap, HashSet, Name, mark};
+use std::marker::PhantomData;
+use std::ops::Range;
+
+use serde::Serialize;
+use tidewell_model::{HashMap, Name, mark};
 
 use super::edit::Lent;
 use super::{Cache, Edit};
-use crate::format::{Family, Row, Span, name_in};
+use crate::format::{Family, Row, Span, append, name_in, whole};
 use crate::problem::Result;
 
-const MOST_ROWS: usize = 16_384;
-const ROW_BYTES: usize = 112;
+const MOST_ROW_BYTES: usize = 1 << 20;
 const MOST_LISTED: usize = 1 << 18;
-const LISTED_BYTES: usize = 8;
+const LISTED_BYTES: usize = 12;
 /// So no space stops its lane to list thousands.
 const LISTED_PER_STEP: usize = 64;
 /// A step costs about as much as this many reads that find no row, so those pay for it. A new leader's spaces then list
 /// their partners over time, and those that meet few new ones never do.
 const MISSES_PER_STEP: u8 = 16;
+const USUAL_ENTRY_BYTES: usize = 96;
 /// A part of less than this is not given up for lack of memory.
 const SMALL_BYTES: usize = 4 << 10;
 
 #[derive(Debug, Default)]
 pub(super) struct Partners<T> {
-    rows: HashMap<Name, T>,
-    /// Two names with one hash only cost a read.
-    listed: HashSet<u32>,
+    /// By a hash of each partner's name, where in `rows` it is. Two names with one hash only cost a read.
+    listed: HashMap<u32, u32>,
+    /// For each: a byte for the length of its name and one for that of its row, and then those two.
+    rows: Vec<u8>,
+    row_type: PhantomData<T>,
     listing: Listing,
     /// Since the last step.
     misses: u8,
@@ -45,54 +51,104 @@ fn short_hash(partner: &Name) -> u32 {
     partner.space_hash() as u32
 }
 
-impl<T> Partners<T> {
+/// In place of a row that is not in memory.
+const NOT_KEPT: u32 = u32::MAX;
+
+/// What a leader knows of one partner's row.
+enum Known<T> {
+    Row(T),
+    Absent,
+    Nothing,
+}
+
+/// The bytes of the row at this place, if it is that partner's.
+fn row_at(rows: &[u8], place: u32, partner: &Name) -> Option<Range<usize>> {
+    let (&[name_bytes, row_bytes], rest) = rows.get(place as usize..)?.split_first_chunk()?;
+    let start = place as usize + 2 + partner.len();
+    (rest[..name_bytes.into()] == *partner.as_bytes()).then_some(start..start + usize::from(row_bytes))
+}
+
+impl<T: Row + Serialize> Partners<T> {
+    fn get(&self, partner: &Name) -> Known<T> {
+        match self.listed.get(&short_hash(partner)) {
+            None if self.listing == Listing::Whole => Known::Absent,
+            place => place
+                .and_then(|&place| whole(&self.rows[row_at(&self.rows, place, partner)?]))
+                .map_or(Known::Nothing, Known::Row),
+        }
+    }
+
     /// Must go with each write of a row.
-    pub fn set(&mut self, partner: &Name, row: T) {
-        if self.rows.len() >= MOST_ROWS && !self.rows.contains_key(partner) {
-            self.rows.clear();
-        }
-        self.rows.insert(partner.clone(), row);
-        // Also before it has begun, since a scan does not see the present edit.
-        if self.listing != Listing::GivenUp {
-            self.listed.insert(short_hash(partner));
-        }
-        if self.listed.len() > MOST_LISTED {
+    pub fn set(&mut self, partner: &Name, row: &T) {
+        if self.listed.len() >= MOST_LISTED {
             self.give_up_list();
+        } else if self.rows.len() >= MOST_ROW_BYTES {
+            self.give_up_rows();
+        }
+        // It is listed even before the listing has begun, since a scan does not see the present edit.
+        let place = self.listed.entry(short_hash(partner)).or_insert(NOT_KEPT);
+        let (old, end) = (row_at(&self.rows, *place, partner), self.rows.len());
+        if self.rows.capacity() < end + USUAL_ENTRY_BYTES {
+            self.rows.reserve_exact(end / 4 + USUAL_ENTRY_BYTES);
+        }
+        self.rows.extend_from_slice(&[u8::try_from(partner.len()).expect("a name is short"), 0]);
+        self.rows.extend_from_slice(partner.as_bytes());
+        let start = self.rows.len();
+        append(&mut self.rows, row);
+        match (old, u8::try_from(self.rows.len() - start)) {
+            (Some(old), Ok(bytes)) if old.len() == usize::from(bytes) => {
+                self.rows.copy_within(start.., old.start);
+                self.rows.truncate(end);
+            }
+            (_, Ok(bytes)) => (self.rows[end + 1], *place) = (bytes, end as u32),
+            (_, Err(_)) => {
+                *place = NOT_KEPT;
+                self.rows.truncate(end);
+            }
         }
     }
 
     pub fn bytes(&self) -> usize {
-        self.rows.len() * ROW_BYTES + self.listed.len() * LISTED_BYTES
+        self.rows.capacity() + self.listed.len() * LISTED_BYTES
     }
 
     /// Gives up its rows, or else its list.
     pub fn shed(&mut self) {
-        if self.rows.len() * ROW_BYTES >= SMALL_BYTES {
-            self.rows = HashMap::default();
+        if self.rows.len() >= SMALL_BYTES {
+            self.give_up_rows();
         } else if self.listed.len() * LISTED_BYTES >= SMALL_BYTES {
             self.give_up_list();
         }
     }
 
+    fn give_up_rows(&mut self) {
+        self.rows = Vec::new();
+        match self.listing {
+            Listing::GivenUp => self.listed = HashMap::default(),
+            _ => self.listed.values_mut().for_each(|place| *place = NOT_KEPT),
+        }
+    }
+
     fn give_up_list(&mut self) {
-        (self.listed, self.listing) = (HashSet::default(), Listing::GivenUp);
+        self.listing = Listing::GivenUp;
+        self.give_up_rows();
     }
 }
 
 impl<P> Edit<'_, P> {
-    pub(super) fn row_of_partner<T: Row + Clone>(
+    pub(super) fn row_of_partner<T: Row + Serialize>(
         &mut self,
         family: &Family<Name, T, P>,
         part: for<'c> fn(&'c mut Lent<&mut Cache, P>) -> &'c mut Partners<T>,
         partner: &Name,
     ) -> Result<Option<T>> {
-        let known = part(&mut self.cache);
-        if let Some(row) = known.rows.get(partner) {
-            return Ok(Some(row.clone()));
-        }
-        if known.listing == Listing::Whole && !known.listed.contains(&short_hash(partner)) {
-            mark!("a partner is known to be new");
-            return Ok(None);
+        match part(&mut self.cache).get(partner) {
+            Known::Row(row) => return Ok(Some(row)),
+            Known::Absent => {
+                mark!("a partner is known to be new");
+                return Ok(None);
+            }
+            Known::Nothing => {}
         }
         let row = self.get(family, partner)?;
         let known = part(&mut self.cache);
@@ -116,8 +172,51 @@ impl<P> Edit<'_, P> {
             known.give_up_list();
             return Ok(None);
         }
-        known.listed.extend(names.iter().map(short_hash));
+        names.iter().for_each(|name| _ = known.listed.entry(short_hash(name)).or_insert(NOT_KEPT));
         known.listing = names.get(LISTED_PER_STEP - 1).cloned().map_or(Listing::Whole, Listing::Through);
         Ok(None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    fn name(number: u32) -> Name {
+        Name::new(&format!("s{number}")).unwrap()
+    }
+
+    #[test]
+    fn it_knows_the_last_row_or_nothing_whatever_it_sheds_and_however_names_collide() {
+        let mut by_hash = HashMap::default();
+        let twins = (0..).find_map(|it| Some([by_hash.insert(short_hash(&name(it)), it)?, it])).unwrap();
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let mut partners = Partners::<Vec<u64>> { listing: Listing::Whole, ..Partners::default() };
+        let (mut stored, mut answers) = (HashMap::default(), [0; 3]);
+        for _ in 0..100_000 {
+            let number = random.random_range(..500u32);
+            let partner = name(twins.get(number as usize % 50).copied().unwrap_or(number));
+            match partners.get(&partner) {
+                Known::Row(row) => {
+                    assert_eq!(Some(&row), stored.get(&partner));
+                    answers[0] += 1;
+                }
+                Known::Absent => {
+                    assert_eq!(None, stored.get(&partner));
+                    answers[1] += 1;
+                }
+                Known::Nothing => answers[2] += 1,
+            }
+            let row = vec![random.random(); [1, 1, 2, 40][random.random_range(..4usize)]];
+            partners.set(&partner, &row);
+            stored.insert(partner, row);
+            if random.random_ratio(1, 5_000) {
+                (0..random.random_range(1..3)).for_each(|_| partners.shed());
+            }
+            assert!(partners.rows.len() < MOST_ROW_BYTES + 1_000);
+        }
+        assert!(answers.iter().all(|&count| count > 100), "{answers:?}");
     }
 }

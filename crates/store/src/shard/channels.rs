@@ -161,12 +161,12 @@ impl Channels {
         Some(Position { channel: channel.id, pushed: channel.pushed, stale: stale.cloned().collect() })
     }
 
-    /// Takes an edit of a watched space: the values that it wrote, and the header that it left.
+    /// Takes an edit of any space: the values that it wrote, and the header that it left.
     pub fn push(
         &mut self,
         space: &Name,
         header: &Header,
-        written: Vec<(DocId, Option<Versioned>)>,
+        written: &[(DocId, Option<Versioned>)],
         now: Millis,
         held: &mut Vec<Action>,
     ) {
@@ -180,7 +180,7 @@ impl Channels {
             self.stale.entry(space.clone()).and_modify(|at| *at = from.min(*at)).or_insert(from);
         }
         let mut pushes = BTreeMap::<Subscriber, Vec<(DocId, Option<Versioned>)>>::new();
-        for doc in &written {
+        for doc in written {
             for subscriber in watched.subscribers.selecting(&doc.0).flatten() {
                 let docs = pushes.entry(*subscriber).or_default();
                 if docs.last().is_none_or(|last| last.0 != doc.0) {

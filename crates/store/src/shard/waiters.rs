@@ -15,7 +15,7 @@ use crate::context::Asker;
 const MAX_WAITERS: usize = 100_000;
 
 /// A deadline, and a number to tell equal ones apart.
-type Place = (Millis, u64);
+type Lapse = (Millis, u64);
 
 /// Nearly always tells events apart, and is cheaper to keep than their names.
 type Bucket = (SpaceHash, u64);
@@ -34,8 +34,8 @@ struct Waiter {
 
 #[derive(Debug, Default)]
 pub struct Waiters {
-    by_deadline: BTreeMap<Place, Box<Waiter>>,
-    by_event: HashMap<Bucket, SmallVec<[Place; 1]>>,
+    by_deadline: BTreeMap<Lapse, Box<Waiter>>,
+    by_event: HashMap<Bucket, SmallVec<[Lapse; 1]>>,
     issued: u64,
 }
 
@@ -46,9 +46,9 @@ impl Waiters {
 
     pub fn add(&mut self, space: &Name, asker: Asker, pending: EventStatus, deadline: Millis) {
         self.issued += 1;
-        let place = (deadline, self.issued);
-        self.by_event.entry(bucket_of(space, &pending.id)).or_default().push(place);
-        self.by_deadline.insert(place, Box::new(Waiter { space: space.clone(), asker, pending }));
+        let lapse = (deadline, self.issued);
+        self.by_event.entry(bucket_of(space, &pending.id)).or_default().push(lapse);
+        self.by_deadline.insert(lapse, Box::new(Waiter { space: space.clone(), asker, pending }));
     }
 
     pub fn finish(&mut self, space: &Name, status: &EventStatus, out: &mut Vec<Action>) {
@@ -56,24 +56,24 @@ impl Waiters {
             return;
         }
         let bucket = bucket_of(space, &status.id);
-        for place in self.by_event.remove(&bucket).unwrap_or_default() {
-            let waiter = self.by_deadline.remove(&place).expect("every place has its waiter");
+        for lapse in self.by_event.remove(&bucket).unwrap_or_default() {
+            let waiter = self.by_deadline.remove(&lapse).expect("every lapse has its waiter");
             if waiter.space == *space && waiter.pending.id == status.id {
                 out.push(waiter.asker.reply(Ok(Response::Event(status.clone()))));
             } else {
-                self.by_deadline.insert(place, waiter);
-                self.by_event.entry(bucket).or_default().push(place);
+                self.by_deadline.insert(lapse, waiter);
+                self.by_event.entry(bucket).or_default().push(lapse);
             }
         }
     }
 
     pub fn any_lapses_by(&self, time: Millis) -> bool {
-        self.by_deadline.first_key_value().is_some_and(|(place, _)| place.0 <= time)
+        self.by_deadline.first_key_value().is_some_and(|(lapse, _)| lapse.0 <= time)
     }
 
     pub fn time_out(&mut self, now: Millis, out: &mut Vec<Action>) {
-        while let Some((&place, _)) = self.by_deadline.first_key_value().filter(|(place, _)| place.0 <= now) {
-            let waiter = self.remove(place);
+        while let Some((&lapse, _)) = self.by_deadline.first_key_value().filter(|(lapse, _)| lapse.0 <= now) {
+            let waiter = self.remove(lapse);
             out.push(waiter.asker.reply(Ok(Response::Event(waiter.pending))));
         }
     }
@@ -82,8 +82,8 @@ impl Waiters {
     pub fn turn_away(&mut self, space: &Name, events: &HeldUp, cause: &str, out: &mut Vec<Action>) {
         let is_held_up = |waiter: &Waiter| waiter.space == *space && events.contains(waiter.pending.seq);
         let held_up = self.by_deadline.iter().filter(|(_, waiter)| is_held_up(waiter));
-        for place in held_up.map(|(&place, _)| place).collect::<Vec<_>>() {
-            let Waiter { asker, pending, .. } = *self.remove(place);
+        for lapse in held_up.map(|(&lapse, _)| lapse).collect::<Vec<_>>() {
+            let Waiter { asker, pending, .. } = *self.remove(lapse);
             let message = format!("{cause}; the event {} is accepted, and stays queued", pending.id);
             out.push(asker.reply(Err(ApiError::new(ErrorCode::Unavailable, message).into())));
         }
@@ -91,8 +91,8 @@ impl Waiters {
 
     pub fn refuse_all_of(&mut self, space: &Name, error: &ApiError, out: &mut Vec<Action>) {
         let own = self.by_deadline.iter().filter(|(_, waiter)| waiter.space == *space);
-        for place in own.map(|(&place, _)| place).collect::<Vec<_>>() {
-            out.push(self.remove(place).asker.reply(Err(error.clone().into())));
+        for lapse in own.map(|(&lapse, _)| lapse).collect::<Vec<_>>() {
+            out.push(self.remove(lapse).asker.reply(Err(error.clone().into())));
         }
     }
 
@@ -100,12 +100,12 @@ impl Waiters {
         self.by_deadline.into_values().map(|waiter| waiter.asker)
     }
 
-    fn remove(&mut self, place: Place) -> Box<Waiter> {
-        let waiter = self.by_deadline.remove(&place).expect("every place has its waiter");
+    fn remove(&mut self, lapse: Lapse) -> Box<Waiter> {
+        let waiter = self.by_deadline.remove(&lapse).expect("every lapse has its waiter");
         let event = bucket_of(&waiter.space, &waiter.pending.id);
-        let places = self.by_event.get_mut(&event).expect("every waiter has its place");
-        places.retain(|other| *other != place);
-        if places.is_empty() {
+        let lapses = self.by_event.get_mut(&event).expect("every waiter has its lapse");
+        lapses.retain(|other| *other != lapse);
+        if lapses.is_empty() {
             self.by_event.remove(&event);
         }
         waiter

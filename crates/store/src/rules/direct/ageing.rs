@@ -35,7 +35,7 @@ impl Edit<'_, part::Ageing> {
         let answer = FirstAnswer::Posted(event.seq, self.setting.leadership);
         self.keys().keep_first_answer(Some(claim), answer);
         let commit_seq = self.next_seq();
-        self.outcomes().keep_outcome(event, Ok(reply), commit_seq);
+        self.outcomes().keep_outcome(&event, Ok(reply), commit_seq);
     }
 
     /// As if each had sent the other one effect. The partner needs the same.

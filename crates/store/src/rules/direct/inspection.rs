@@ -50,7 +50,7 @@ impl Edit<'_, part::Restore> {
     fn inspect_other_rows(&self, from: &[u8], mut effort: StepReads) -> Result<Option<Text>> {
         let (prefix, (&first, own_key)) = (self.stored.prefix, from.split_first().unwrap_or((&0, &[])));
         for (section, (table, first_tag, last_tag)) in (0..).zip(SECTIONS).skip(first.into()) {
-            let resumed = [&prefix.bytes()[..], if section == first { own_key } else { &[] }].concat();
+            let resumed = [prefix.bytes(), if section == first { own_key } else { &[] }].concat();
             let (start, end) =
                 (prefix.key(first_tag, &()).max(resumed), successor(prefix.key(last_tag, &())));
             let (scan, mut last) = (Scan { table, start: &start, end: Some(&end), reverse: false }, None);

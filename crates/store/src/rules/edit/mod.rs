@@ -1,7 +1,7 @@
 //! One request's change to one space.
 //!
-//! An edit works on a copy of the header and collects its writes, so one that fails is simply dropped
-//! and leaves nothing behind. It does change the space's cache, which is dropped with it.
+//! An edit collects its rows, and keeps the header as it was. So one that fails leaves nothing behind. It does change the
+//! space's cache, which is then dropped.
 
 mod parts;
 mod writes;
@@ -21,7 +21,7 @@ use tidewell_model::storage::Table;
 use tidewell_model::{DocId, ErrorCode, Leadership, Millis, Name, Now, Seq, limits};
 
 use self::parts::TendsAllRows;
-use self::writes::Writes;
+pub use self::writes::Writes;
 use super::effects::outbox::Outgoing;
 use super::{Cache, CountFor, Overdraft, Unwritten};
 use crate::admission::{Finished, Seniority, Ticket};
@@ -34,7 +34,6 @@ use crate::{Counters, Executors, Keyring, part};
 pub const MAX_WRITTEN_BYTES: usize = 32 << 20;
 
 /// What an edit needs to know of the world outside its space.
-#[derive(Clone, Copy)]
 pub struct Setting<'a> {
     pub now: Now,
     /// The shard's age clock: see the `periods` module.
@@ -70,7 +69,7 @@ pub struct Setting<'a> {
     pub skipping_is_next: bool,
     /// [`crate::Config::own_sends`].
     pub own_sends: usize,
-    /// Unless the header says that the outbox is empty, it may have undelivered rows for the space itself.
+    /// The outbox may have undelivered rows for the space itself.
     pub may_have_own_rows: bool,
     pub overdraft: Overdraft,
 }
@@ -78,40 +77,78 @@ pub struct Setting<'a> {
 /// An edit as the [part](crate::part) `P` holds it. `parts` says what that may change, and whom it may call.
 #[repr(C)]
 pub struct Edit<'a, P = part::Leader> {
-    pub(super) setting: Setting<'a>,
+    pub(super) setting: &'a Setting<'a>,
     /// The space as it was before this edit.
     pub stored: Reader<'a>,
     pub(super) before: &'a Header,
     pub(super) unwritten: &'a Unwritten,
-    pub header: Lent<Header, P>,
+    pub header: Lent<&'a mut Header, P>,
     pub(super) cache: Lent<&'a mut Cache, P>,
-    pub gathered: Lent<Gathered<'a>, P>,
-    pub(super) writes: Lent<Writes, P>,
+    pub(super) known_keys: Lent<&'a mut KnownKeys, P>,
+    pub gathered: Lent<&'a mut Gathered, P>,
+    pub(super) writes: Lent<&'a mut Writes, P>,
     /// Any part may count in these two.
-    pub(super) counters: Counters,
+    pub(super) counters: &'a mut Counters,
+    pub(super) runs: &'a mut Finished,
+}
+
+/// What an edit leaves for its shard to pass on. A shard uses the same one for all, so that most allocate nothing.
+#[derive(Debug, Default)]
+pub struct Yield {
+    /// Without the header's hot row and the new events' rows, which wait until the space's edit is closed.
+    pub writes: Writes,
+    pub gathered: Gathered,
+    pub counters: Counters,
     pub runs: Finished,
 }
 
+impl Yield {
+    pub fn clear(&mut self) {
+        self.writes.clear();
+        self.gathered.clear();
+        (self.counters, self.runs) = Default::default();
+    }
+
+    /// With the new events.
+    pub fn bytes(&self) -> usize {
+        self.writes.bytes() + self.gathered.accepted_bytes
+    }
+}
+
+/// What an edit is given of its space.
+pub struct Subject<'a> {
+    pub stored: Reader<'a>,
+    pub before: &'a Header,
+    /// It starts as a copy of `before`.
+    pub header: &'a mut Header,
+    pub unwritten: &'a Unwritten,
+    pub cache: &'a mut Cache,
+    pub known_keys: &'a mut KnownKeys,
+}
+
 /// What an edit has gathered so far, besides its header and its rows.
-pub struct Gathered<'a> {
-    pub(super) known_keys: &'a mut KnownKeys,
+#[derive(Debug, Default)]
+pub struct Gathered {
     /// That of the idempotency key which it has used.
     pub(super) key_time: KeyTime,
     pub(super) outgoing: BTreeMap<Name, Outgoing>,
     /// The size of those rows.
     pub(super) outgoing_bytes: usize,
     /// Those that have been written, by target.
-    pub(super) sent: Vec<(Name, Vec<OutboxRow>)>,
-    pub(super) accepted: Unwritten,
+    pub sent: Vec<(Name, Vec<OutboxRow>)>,
+    pub accepted: Unwritten,
     /// What those would take as rows.
     pub(super) accepted_bytes: usize,
-    pub(super) taken: SmallVec<[Seq; 2]>,
-    pub(super) items: Vec<FeedItem>,
-    pub(super) finished: Vec<EventStatus>,
-    pub(super) values: Vec<(DocId, Option<Versioned>)>,
+    /// The events that have left the queue, in rising order.
+    pub taken: SmallVec<[Seq; 2]>,
+    /// What to tell the holder.
+    pub items: Vec<FeedItem>,
+    pub finished: Vec<EventStatus>,
+    /// The documents and derived values that it wrote, if the space is watched.
+    pub values: Vec<(DocId, Option<Versioned>)>,
     /// Sends the holder a feed even if the seq has not risen.
-    pub(super) repeat_feed: bool,
-    pub(super) nudge: bool,
+    pub repeat_feed: bool,
+    pub nudge: bool,
     /// The request that has asked for room in an overloaded space.
     pub applicant: Option<Ticket>,
     pub needs_count: Option<CountFor>,
@@ -126,77 +163,74 @@ pub struct Gathered<'a> {
     /// One that it has put off for long, which need not wait if its host answers another.
     pub dozing_request: Option<RequestKey>,
     /// What has shown this edit that the space has lost commits.
-    pub(super) rollback: Option<String>,
-}
-
-/// An edit that succeeded, for the shard to apply.
-pub struct Edited {
-    pub header: Header,
-    /// Without the header's hot row and the new events' rows, which wait until the space's edit is closed.
-    pub writes: Writes,
-    /// With those events.
-    pub bytes: usize,
-    pub has_changed: bool,
-    pub accepted: Unwritten,
-    /// The events that have left the queue, in rising order.
-    pub taken: SmallVec<[Seq; 2]>,
-    /// What to tell the holder, if anything.
-    pub feed: Option<Vec<FeedItem>>,
-    pub nudge: bool,
-    /// New outbox rows, by target.
-    pub sent: Vec<(Name, Vec<OutboxRow>)>,
-    pub finished: Vec<EventStatus>,
-    /// The documents and derived values that it wrote, if the space is watched.
-    pub values: Vec<(DocId, Option<Versioned>)>,
-    pub counters: Counters,
     pub rollback: Option<String>,
 }
 
+impl Gathered {
+    fn clear(&mut self) {
+        // Names each field, so that none is left for the next edit.
+        let Self {
+            key_time,
+            outgoing,
+            outgoing_bytes,
+            sent,
+            accepted,
+            accepted_bytes,
+            taken,
+            items,
+            finished,
+            values,
+            repeat_feed,
+            nudge,
+            applicant,
+            needs_count,
+            overdraft,
+            has_asked_for_room,
+            size_row_bytes,
+            needs_referees,
+            first_request,
+            dozing_request,
+            rollback,
+        } = self;
+        (*key_time, *outgoing_bytes, *accepted_bytes, *repeat_feed, *nudge, *applicant) = Default::default();
+        (*needs_count, *overdraft, *has_asked_for_room, *size_row_bytes) = Default::default();
+        (*needs_referees, *first_request, *dozing_request, *rollback) = Default::default();
+        (*accepted, *taken) = Default::default();
+        if !outgoing.is_empty() {
+            outgoing.clear();
+        }
+        empty(sent);
+        empty(items);
+        empty(finished);
+        empty(values);
+    }
+}
+
+/// Keeps as much memory as most edits need.
+fn empty<T>(list: &mut Vec<T>) {
+    list.clear();
+    list.shrink_to(64);
+}
+
 impl<'a> Edit<'a> {
-    pub fn new(
-        setting: Setting<'a>,
-        stored: Reader<'a>,
-        before: &'a Header,
-        unwritten: &'a Unwritten,
-        cache: &'a mut Cache,
-        known_keys: &'a mut KnownKeys,
-        counters: Counters,
-    ) -> Self {
-        let gathered = Gathered {
-            known_keys,
-            key_time: KeyTime::Unknown,
-            outgoing: BTreeMap::new(),
-            outgoing_bytes: 0,
-            sent: Vec::new(),
-            accepted: Unwritten::default(),
-            accepted_bytes: 0,
-            taken: SmallVec::new(),
-            items: Vec::new(),
-            finished: Vec::new(),
-            values: Vec::new(),
-            repeat_feed: false,
-            nudge: false,
-            applicant: None,
-            needs_count: None,
-            overdraft: setting.overdraft,
-            has_asked_for_room: false,
-            size_row_bytes: 0,
-            needs_referees: false,
-            first_request: None,
-            dozing_request: None,
-            rollback: None,
-        };
+    /// `yields` must be clear.
+    #[inline]
+    pub fn new(setting: &'a Setting<'a>, subject: Subject<'a>, yields: &'a mut Yield) -> Self {
+        let Subject { stored, before, header, unwritten, cache, known_keys } = subject;
+        let Yield { writes, gathered, counters, runs } = yields;
+        gathered.overdraft = setting.overdraft;
         Self {
             setting,
             stored,
             before,
             unwritten,
-            header: Lent::new(before.clone()),
+            header: Lent::new(header),
             cache: Lent::new(cache),
+            known_keys: Lent::new(known_keys),
             gathered: Lent::new(gathered),
-            writes: Lent::new(Writes::new()),
+            writes: Lent::new(writes),
             counters,
-            runs: Finished::default(),
+            runs,
         }
     }
 
@@ -211,8 +245,8 @@ impl<'a> Edit<'a> {
         self.quota().note_growth().map(|()| value)
     }
 
-    /// Completes the edit. Work gets a holder here, in the write that brings it.
-    pub fn finish(mut self) -> Edited {
+    /// Completes the edit, and says whether it has changed anything. Work gets a holder here, in the write that brings it.
+    pub fn finish(&mut self) -> bool {
         if self.needs_holder() {
             self.lease().ensure_holder();
         }
@@ -226,30 +260,16 @@ impl<'a> Edit<'a> {
                 self.writes.0.push_encoded(Table::Spaces, [key, &[tag]], &row.unwrap_or_default());
             });
         }
-        let has_news = self.has_raised_seq() || self.header.epoch != self.before.epoch;
-        Edited {
-            bytes: self.written_bytes(),
-            has_changed,
-            accepted: self.gathered.0.accepted,
-            taken: self.gathered.0.taken,
-            header: self.header.0,
-            writes: self.writes.0,
-            feed: (has_news || self.gathered.0.repeat_feed).then_some(self.gathered.0.items),
-            nudge: self.gathered.0.nudge,
-            sent: self.gathered.0.sent,
-            finished: self.gathered.0.finished,
-            values: self.gathered.0.values,
-            counters: self.counters,
-            rollback: self.gathered.0.rollback,
-        }
+        has_changed
     }
 
     pub fn has_changes(&self) -> bool {
-        !self.writes.is_empty() || *self.header != *self.before
+        !self.writes.is_empty() || **self.header != *self.before
     }
 
     /// Gives the edit up, and forgets whatever it may have put into the cache.
-    pub fn abort(mut self, problem: &Problem) {
+    pub fn abort(&mut self, problem: &Problem) {
+        *self.header.0 = self.before.clone();
         if self.written_bytes() > 0
             || !self.gathered.0.taken.is_empty()
             || !matches!(problem, Problem::Refused(_))

@@ -53,9 +53,15 @@ macro_rules! parts {
 }
 
 macro_rules! state {
-    (header) => { Header };
-    (cache) => { &mut Cache };
-    (gathered) => { Gathered<'_> };
+    (header) => {
+        &mut Header
+    };
+    (cache) => {
+        &mut Cache
+    };
+    (gathered) => {
+        &mut Gathered
+    };
 }
 
 parts! {
@@ -73,7 +79,6 @@ parts! {
         header marked_after_mut: Option<Period> = cold.expiry.marked_after;
         header key_mark_mut: UnixMs = key_mark;
         gathered key_time_mut: KeyTime = key_time;
-        gathered known_keys_mut: KnownKeys = known_keys;
     }
     Queue {
         calls failures, lease, outcomes, timers, waves;
@@ -255,9 +260,9 @@ pub trait OwnsWholeHeader {}
 impl OwnsWholeHeader for part::Deletion {}
 impl OwnsWholeHeader for part::Restore {}
 
-impl<P: OwnsWholeHeader> Lent<Header, P> {
+impl<P: OwnsWholeHeader> Lent<&mut Header, P> {
     pub(in crate::rules) fn whole_mut(&mut self) -> &mut Header {
-        &mut self.0
+        self.0
     }
 }
 
@@ -283,6 +288,12 @@ impl<P> Lent<&mut Cache, P> {
 impl Lent<&mut Cache, part::Queue> {
     pub(in crate::rules) fn take_event(&mut self, seq: Seq) -> Option<Arc<Event>> {
         self.0.take_event(seq)
+    }
+}
+
+impl Lent<&mut KnownKeys, part::Keys> {
+    pub(in crate::rules) fn all_mut(&mut self) -> &mut KnownKeys {
+        self.0
     }
 }
 

@@ -7,14 +7,12 @@ use tidewell_model::version::Version;
 
 use crate::format::encode_at;
 
-/// Enough for most edits.
-const FIRST_BYTES: usize = 2048;
-const FIRST_ROWS: usize = 16;
+const KEPT_BYTES: usize = 32 << 10;
 /// The most rows that a search goes through one by one.
 const MAX_UNINDEXED: usize = 32;
 
 /// Places in [`Writes::text`]. A deletion has no bytes after its key, where any row has its version.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 struct Write {
     table: Table,
     start: usize,
@@ -23,6 +21,7 @@ struct Write {
     is_new: bool,
 }
 
+#[derive(Debug, Default)]
 pub struct Writes {
     text: Vec<u8>,
     rows: Vec<Write>,
@@ -32,9 +31,13 @@ pub struct Writes {
 }
 
 impl Writes {
-    pub fn new() -> Self {
-        let (text, rows) = (Vec::with_capacity(FIRST_BYTES), Vec::with_capacity(FIRST_ROWS));
-        Self { text, rows, index: HashMap::default(), indexed: 0 }
+    /// Keeps as much memory as most edits need.
+    pub fn clear(&mut self) {
+        if self.text.capacity() > KEPT_BYTES || self.indexed > 0 {
+            *self = Self::default();
+        }
+        self.text.clear();
+        self.rows.clear();
     }
 
     pub fn is_empty(&self) -> bool {
@@ -126,7 +129,7 @@ mod tests {
 
     #[test]
     fn the_last_write_of_a_key_is_found_and_applied_however_many_follow_it() {
-        let (mut writes, mut expected) = (Writes::new(), HashMap::default());
+        let (mut writes, mut expected) = (Writes::default(), HashMap::default());
         for step in 0..10 * MAX_UNINDEXED {
             let (table, key) = ([Table::Data, Table::Queues][step % 2], vec![(step * 7 % 45) as u8]);
             let row = (step % 7 > 0).then_some(step);

@@ -71,7 +71,7 @@ impl Edit<'_, part::Inbox> {
                 && self.row_of_partner(&MARKS, |cache| cache.marks_mut(), source)?.is_none()
         {
             self.put(&MARKS, source, &mark);
-            self.cache.marks_mut().set(source, mark.clone());
+            self.cache.marks_mut().set(source, &mark);
         }
         Ok(mark.with(earlier))
     }
@@ -296,7 +296,7 @@ impl Edit<'_, part::Inbox> {
         if self.mark_of(source).is_err_and(|it| it.is_damage()) {
             let lost = Mark::lost(self.setting.leadership);
             self.put(&MARKS, source, &lost);
-            self.cache.marks_mut().set(source, lost);
+            self.cache.marks_mut().set(source, &lost);
         }
     }
 }

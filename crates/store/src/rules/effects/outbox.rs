@@ -13,6 +13,7 @@ use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
 /// The rows that one edit adds for one target.
+#[derive(Debug)]
 pub(in crate::rules) struct Outgoing {
     ends: OutboxEnds,
     rows: Vec<OutboxRow>,
@@ -312,6 +313,6 @@ impl Edit<'_, part::Outbox> {
 
     pub(in crate::rules) fn set_outbox_ends(&mut self, target: &Name, ends: OutboxEnds) {
         self.put(&OUTBOX_ENDS, target, &ends);
-        self.cache.outbox_ends_mut().set(target, ends);
+        self.cache.outbox_ends_mut().set(target, &ends);
     }
 }

@@ -10,6 +10,7 @@ use tidewell_model::backlog::ahead;
 use tidewell_model::event::Event;
 use tidewell_model::{ErrorCode, HashMap, Millis, Name, Seq, Text, UnixMs, limits, mark};
 
+use super::queue::Events;
 use super::queue::decode_event;
 use super::senders::EffectTally;
 use crate::admission::Ticket;
@@ -99,7 +100,7 @@ impl Edit<'_, part::Queue> {
         self.cache.tallies_mut().events.iter_mut().for_each(|tally| tally.add(event));
     }
 
-    pub(super) fn tally_taken(&mut self, events: &[Event]) {
+    pub(super) fn tally_taken(&mut self, events: &Events) {
         let pending = self.header.pending_events;
         self.cache
             .tallies_mut()

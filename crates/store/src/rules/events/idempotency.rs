@@ -4,6 +4,7 @@
 //! later than that is refused instead of being run again.
 
 use serde::Serialize;
+use smallvec::SmallVec;
 use tidewell_model::request::{Commit, Expect, Guard, Request};
 use tidewell_model::{ErrorCode, Json, Millis, Seq, Text, UnixMs};
 use uuid::Uuid;
@@ -11,13 +12,14 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::periods::Periods;
 use super::refusals::kept_refusal;
-use crate::format::period_of_keys;
 use crate::format::rows::{FORMER_KEYS, FirstAnswer, KEYS, KeyUse, STAMPED_KEYS};
+use crate::format::{append, period_of_keys};
 use crate::known_keys::{Digest, KeyRow, KeyTime};
 use crate::part;
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 
+const USUAL_REQUEST_BYTES: usize = 1_024;
 const FRESH_FOR: Millis = 60_000;
 /// A key may be this far ahead even under a shorter retention.
 const MOST_AHEAD: Millis = 24 * 3_600_000;
@@ -72,14 +74,16 @@ impl KeyClaim {
     /// Another release must arrive at the same hash, so `request` has no type that a message or row also has.
     fn new(user: &Text, key: &Text, request: &impl Serialize) -> Self {
         // Stored fingerprints have this 1 in front, and must go on matching.
-        let bytes = postcard::to_stdvec(&(1u8, request)).expect("requests encode");
+        let mut bytes = Vec::with_capacity(USUAL_REQUEST_BYTES);
+        append(&mut bytes, &(1u8, request));
         Self::with_fingerprint(user, key, xxh3_64(&bytes))
     }
 
     pub fn with_fingerprint(user: &Text, key: &Text, fingerprint: u64) -> Self {
-        let mut hasher = blake3::Hasher::new();
-        hasher.update(&(user.len() as u16).to_be_bytes()).update(user.as_bytes()).update(key.as_bytes());
-        let digest = *hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes");
+        let mut both = SmallVec::<[u8; 128]>::from_slice(&(user.len() as u16).to_be_bytes());
+        both.extend_from_slice(user.as_bytes());
+        both.extend_from_slice(key.as_bytes());
+        let digest = *blake3::hash(&both).as_bytes().first_chunk().expect("a hash has 32 bytes");
         Self { user: user.clone(), key: key.clone(), digest, fingerprint, made_at: uuid_v7_time(key) }
     }
 }
@@ -185,7 +189,7 @@ impl Edit<'_, part::Keys> {
 
     fn periods_to_read(&mut self, claim: &KeyClaim) -> Result<Periods> {
         let mut periods = self.expiry().periods()?;
-        self.gathered.known_keys_mut().narrow(
+        self.known_keys.all_mut().narrow(
             (self.stored.space, self.before),
             (&claim.digest, claim.made_at),
             &mut periods,
@@ -224,9 +228,7 @@ impl Edit<'_, part::Keys> {
             _ => KeyTime::Unknown,
         };
         for (period, key) in rows {
-            self.gathered
-                .known_keys_mut()
-                .add((self.stored.space, self.before), KeyRow { period, key, time });
+            self.known_keys.all_mut().add((self.stored.space, self.before), KeyRow { period, key, time });
         }
         // A mark from the far future would be of no use for longer than its key is kept.
         let furthest = self.setting.now.wall.saturating_add(self.setting.retention);

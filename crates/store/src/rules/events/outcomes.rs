@@ -8,7 +8,7 @@ use tidewell_model::{Cause, EventError, Millis, Name, Seq, Text};
 
 use super::queue::{malformed_row_error, stand_in};
 use super::set_aside::unreadable_event_error;
-use crate::format::rows::{Conclusion, EVENTS, OLD_OUTCOMES, OUTCOMES, RECEIPTS, Receipt};
+use crate::format::rows::{Conclusion, EVENTS, OLD_OUTCOMES, RECEIPTS, Receipt, outcomes};
 use crate::format::{Header, Reader, ShortId};
 use crate::part;
 use crate::problem::{Problem, Result};
@@ -48,7 +48,7 @@ fn find_in(
         return Ok(None);
     }
     let receipt_of = |id: &EventId| -> Result<Option<Receipt>> {
-        let found = stored.find(&OUTCOMES, periods, &ShortId::new(id, stored.space)).transpose();
+        let found = stored.find(&outcomes(), periods, &ShortId::new(id, stored.space)).transpose();
         match found.or_else(|| stored.find(&OLD_OUTCOMES, periods, id).transpose()).transpose()? {
             Some(conclusion) => Ok(Some(conclusion.into_receipt(id))),
             None => stored.get(&RECEIPTS, id),
@@ -115,10 +115,10 @@ impl Edit<'_, part::Outcomes> {
     }
 
     /// Gives an event that is not, or no longer, on the queue its outcome.
-    pub(super) fn conclude(&mut self, event: Event, outcome: Outcome, commit_seq: Seq) -> Result<()> {
-        self.answer_sender(&event, &outcome)?;
+    pub(super) fn conclude(&mut self, event: &Event, outcome: Outcome, commit_seq: Seq) -> Result<()> {
+        self.answer_sender(event, &outcome)?;
         match &outcome {
-            Err(error) if event.is_failed_by(error) => self.failures().list_failed_event(&event, error),
+            Err(error) if event.is_failed_by(error) => self.failures().list_failed_event(event, error),
             _ => {
                 self.counters.events_done += 1;
                 if event.attempt > 1 {
@@ -133,12 +133,12 @@ impl Edit<'_, part::Outcomes> {
         Ok(())
     }
 
-    pub(in crate::rules) fn keep_outcome(&mut self, event: Event, outcome: Outcome, commit_seq: Seq) {
+    pub(in crate::rules) fn keep_outcome(&mut self, event: &Event, outcome: Outcome, commit_seq: Seq) {
         if event.attempt > 1 {
             self.delete(&RECEIPTS, &event.id);
         }
         let poster = event.poster();
-        self.write_receipt(event.id, event.seq, poster, event.cause, (outcome, commit_seq));
+        self.write_receipt(event.id.clone(), event.seq, poster, event.cause.clone(), (outcome, commit_seq));
     }
 
     /// Fails a new event in place of queueing it.
@@ -147,7 +147,7 @@ impl Edit<'_, part::Outcomes> {
         if event.attempt == 1 {
             self.failures().give_seed(&event.id);
         }
-        self.conclude(event, Err(Box::new(error)), seq)
+        self.conclude(&event, Err(Box::new(error)), seq)
     }
 
     /// Lists a failure for an effect that was lost to a malformed row of this kind.
@@ -167,7 +167,7 @@ impl Edit<'_, part::Outcomes> {
         let commit_seq = finished.1;
         let (period, conclusion) =
             (self.expiry().enter_period(0), Conclusion::new(&id, seq, user, cause, finished));
-        self.put(&OUTCOMES.of(period), &ShortId::new(&id, self.space()), &conclusion);
+        self.put(&outcomes().of(period), &ShortId::new(&id, self.space()), &conclusion);
         let finished = Some((conclusion.into_outcome(), commit_seq));
         self.gathered.finished_mut().push(EventStatus { id, seq, finished, cause: Cause::NONE });
     }
@@ -175,7 +175,7 @@ impl Edit<'_, part::Outcomes> {
     /// For a retry, so that no id has more than one outcome.
     pub(super) fn forget_outcome(&mut self, id: &EventId) -> Result<()> {
         for period in self.expiry().periods()? {
-            self.delete(&OUTCOMES.of(period), &ShortId::new(id, self.space()));
+            self.delete(&outcomes().of(period), &ShortId::new(id, self.space()));
             self.delete(&OLD_OUTCOMES.of(period), id);
         }
         self.delete(&RECEIPTS, id);

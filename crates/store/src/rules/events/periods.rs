@@ -93,7 +93,7 @@ impl Reader<'_> {
 impl<P> Edit<'_, P> {
     /// How far back the space's keys reach. Just after the retention was raised, that is less.
     pub(super) fn reach_of_keys(&self) -> Millis {
-        let Setting { age, retention, .. } = self.setting;
+        let Setting { age, retention, .. } = *self.setting;
         let reach = self
             .header
             .cold

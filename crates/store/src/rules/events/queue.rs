@@ -14,6 +14,9 @@ use crate::part;
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 
+/// Most visits to a space bring one.
+pub type Events = SmallVec<[Arc<Event>; 2]>;
+
 /// The program of an event or effect whose row cannot be read.
 pub(in crate::rules) const STAND_IN: &str = "_malformed";
 
@@ -135,18 +138,18 @@ impl Edit<'_, part::Queue> {
 
     /// Takes events off the queue. Changes nothing and returns `None` unless each is pending, and
     /// named once. An edit does this at most once.
-    pub(super) fn take_events(&mut self, seqs: &[Seq]) -> Result<Option<Vec<Event>>> {
+    pub(super) fn take_events(&mut self, seqs: &[Seq]) -> Result<Option<Events>> {
         let mut sorted = SmallVec::from_slice(seqs);
         sorted.sort_unstable();
         if sorted.windows(2).any(|pair| pair[0] == pair[1]) {
             return Ok(None);
         }
-        let mut events = Vec::with_capacity(seqs.len());
+        let mut events = Events::with_capacity(seqs.len());
         for &seq in seqs {
             match self.unwritten.get(seq).cloned().or_else(|| self.cache.take_event(seq)) {
-                Some(event) => events.push(Arc::unwrap_or_clone(event)),
+                Some(event) => events.push(event),
                 None => match self.stored_event(seq)? {
-                    Some(event) => events.push(event),
+                    Some(event) => events.push(Arc::new(event)),
                     None => return Ok(None),
                 },
             }

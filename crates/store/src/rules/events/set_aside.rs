@@ -133,7 +133,7 @@ impl Edit<'_, part::Queue> {
         }
         for seq in lost {
             let event = stand_in(self.space(), seq);
-            self.outcomes().conclude(event, Err(unreadable_event_error()), commit_seq)?;
+            self.outcomes().conclude(&event, Err(unreadable_event_error()), commit_seq)?;
         }
         self.lease().revoke().map(|()| true)
     }
@@ -157,7 +157,7 @@ impl Edit<'_, part::Queue> {
         let Some(event) = event else { return Ok(()) };
         let (outcome, commit_seq) = (Err(Box::new(dismissed_unread())), self.next_seq());
         self.outcomes().answer_sender(&event, &outcome)?;
-        self.outcomes().keep_outcome(event, outcome, commit_seq);
+        self.outcomes().keep_outcome(&event, outcome, commit_seq);
         Ok(())
     }
 }

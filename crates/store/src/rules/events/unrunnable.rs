@@ -61,7 +61,7 @@ impl Edit<'_, part::Queue> {
                 was_parked: true,
                 lacked_room: false,
             };
-            self.waves().commit_run(&run, event, commit_seq)?;
+            self.waves().commit_run(&run, &event, commit_seq)?;
         }
         self.lease().revoke()?;
         Ok(true)

@@ -5,17 +5,18 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use smallvec::SmallVec;
+
 use tidewell_model::Seq;
 use tidewell_model::event::Event;
 use tidewell_model::storage::{ReadError, Scan, Table, View};
 
+use super::queue::Events;
 use crate::format::rows::EVENTS;
 use crate::format::{SpacePrefix, encode, number_in};
 
 /// In seq order, and behind all that have rows.
 #[derive(Debug, Default)]
-pub struct Unwritten(pub SmallVec<[Arc<Event>; 2]>);
+pub struct Unwritten(pub Events);
 
 impl Unwritten {
     pub fn get(&self, seq: Seq) -> Option<&Arc<Event>> {
@@ -35,7 +36,7 @@ pub struct WithUnwritten<'a> {
 
 impl View for WithUnwritten<'_> {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
-        let own = key.strip_prefix(&self.prefix.bytes()[..]).and_then(|key| EVENTS.own_key(table, key));
+        let own = key.strip_prefix(self.prefix.bytes()).and_then(|key| EVENTS.own_key(table, key));
         match own.and_then(number_in).and_then(|seq| self.events.get(seq)) {
             Some(event) => Ok(Some(encode(event))),
             None => self.below.get(table, key),

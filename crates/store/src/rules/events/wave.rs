@@ -4,14 +4,17 @@
 //! the queue, and only the current epoch may do that. A wave is judged once: its fate goes into the
 //! header, and a copy that arrives later finds its number used.
 
+use std::borrow::Cow;
 use std::cell::LazyCell;
 
+use smallvec::SmallVec;
 use tidewell_model::event::{Event, EventId, Source};
 use tidewell_model::feed::FeedItem;
 use tidewell_model::outbox::{Effect, Parcel};
 use tidewell_model::wave::{Handled, ReadSet, Verdict, Wave, WaveFate};
 use tidewell_model::{Name, Seq, mark};
 
+use super::queue::Events;
 use super::queue::{is_stand_in, malformed_row_error};
 use crate::format::rows::{DOCS, EVENTS, Timer};
 use crate::part;
@@ -69,7 +72,7 @@ impl Edit<'_, part::Waves> {
         &mut self,
         wave: &Wave,
         last_number: u64,
-    ) -> Result<std::result::Result<(Vec<Event>, Firings), Verdict>> {
+    ) -> Result<std::result::Result<(Events, Firings), Verdict>> {
         if wave.number != last_number + 1 || wave.seen > self.header.seq {
             return Ok(Err(Verdict::Invalid));
         }
@@ -87,7 +90,7 @@ impl Edit<'_, part::Waves> {
         if let Some(verdict) = self.quota().room_for_wave(wave, &firings)? {
             return Ok(Err(verdict));
         }
-        let seqs: Vec<Seq> = wave.handled.iter().map(|handled| handled.seq).collect();
+        let seqs: SmallVec<[Seq; 2]> = wave.handled.iter().map(|handled| handled.seq).collect();
         Ok(self.queue().take_events(&seqs)?.map(|events| (events, firings)).ok_or(Verdict::Invalid))
     }
 
@@ -100,7 +103,7 @@ impl Edit<'_, part::Waves> {
             && self.changes().conflicts(wave.seen, &programs)?)
     }
 
-    fn commit_wave(&mut self, wave: &Wave, events: Vec<Event>, mut firings: Firings) -> Result<()> {
+    fn commit_wave(&mut self, wave: &Wave, events: Events, mut firings: Firings) -> Result<()> {
         let has_one_user = LazyCell::new(|| events.windows(2).all(|pair| pair[0].user() == pair[1].user()));
         firings.attribute(|at| {
             let write = &wave.writes[at];
@@ -121,7 +124,7 @@ impl Edit<'_, part::Waves> {
         self.values().update_all_derived(&wave.derived, seq)?;
         self.followed().advance_derived_values(wave, barrier)?;
         self.followed().remember_lags(wave, std::mem::take(&mut firings.lags))?;
-        for (handled, event) in wave.handled.iter().zip(events) {
+        for (handled, event) in wave.handled.iter().zip(&events) {
             self.commit_run(handled, event, seq)?;
             if wave.handled.len() > 1 {
                 // A run of a few bytes can fire megabytes of timers.
@@ -145,12 +148,14 @@ impl Edit<'_, part::Waves> {
         }
     }
 
-    pub(super) fn commit_run(&mut self, handled: &Handled, mut event: Event, seq: Seq) -> Result<()> {
-        if is_stand_in(&event) {
+    pub(super) fn commit_run(&mut self, handled: &Handled, event: &Event, seq: Seq) -> Result<()> {
+        if is_stand_in(event) {
             self.timers().fire_timers_without_marker(event.seq)?;
             return self.outcomes().conclude(event, Err(malformed_row_error(EVENTS.kind)), seq);
         }
-        event.hops = handled.nearer_cause.unwrap_or(event.hops);
+        let event = &*handled
+            .nearer_cause
+            .map_or(Cow::Borrowed(event), |hops| Cow::Owned(Event { hops, ..event.clone() }));
         self.runs.events += 1;
         let is_a_sign = !event.hops.is_far() && !handled.was_parked;
         let wait = is_a_sign.then(|| self.setting.now.wall.saturating_sub(event.accepted_at));
@@ -162,7 +167,7 @@ impl Edit<'_, part::Waves> {
         if handled.outcome.is_ok() {
             self.queue().tally_effects(&event.program, handled.effects.len());
             for effect in &handled.effects {
-                self.commit_effect(&event, effect)?;
+                self.commit_effect(event, effect)?;
             }
         }
         if let (Err(error), [Effect::KeepSeed(seed)]) = (&handled.outcome, &handled.effects[..])

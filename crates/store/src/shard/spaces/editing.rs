@@ -5,10 +5,11 @@ use tidewell_model::era::Era;
 use tidewell_model::storage::View;
 use tidewell_model::trail;
 
-use super::open_edits::OpenEdit;
+use super::Spaces;
+use super::residents::{Place, Resident};
 use crate::format::{Header, Reader};
 use crate::problem::Result;
-use crate::rules::{Edit, Setting, Unwritten};
+use crate::rules::{Edit, Setting, Subject, Unwritten, Yield};
 use crate::shard::Shard;
 use crate::{Action, Context};
 
@@ -71,14 +72,37 @@ impl Shard {
     ) -> Result<()> {
         trail::follow(space);
         self.get_to_know(context, space)?;
+        let place = self.spaces.residents.place_of(context.txn, space)?;
+        let Resident { header, cache, .. } = &self.spaces.residents[place];
+        let (before, cached) = (header.clone(), cache.bytes());
+        let result = self.try_rule(context, (space, place), &before, rule);
+        self.take_requests(context, space, result.is_ok());
+        let result = result.map(|has_changed| self.pass_on(context, (space, place), before, has_changed));
+        self.spaces.yields.clear();
+        self.spaces.residents.resize(cached, self.spaces.residents[place].cache.bytes());
+        if self.spaces.open.are_too_large() {
+            self.close_edits(context);
+        }
+        result
+    }
+
+    /// Changes only the resident, and leaves the rest in `yields`. True if the space has changed.
+    fn try_rule(
+        &mut self,
+        context: &Context<'_>,
+        (space, place): (&Name, Place),
+        before: &Header,
+        rule: &mut dyn FnMut(&mut Edit<'_>) -> Result<()>,
+    ) -> Result<bool> {
+        let (now, beginnings) = (context.now, self.standing.beginnings());
         let setting = Setting {
-            now: context.now,
-            age: self.age(context.now),
+            now,
+            age: self.age(now),
             version: self.version,
             leadership: self.leadership,
             era: Era::of(context.route.generation),
-            restored_at: self.standing.beginnings().restored_at,
-            given_up_at: self.standing.beginnings().given_up_at,
+            restored_at: beginnings.restored_at,
+            given_up_at: beginnings.given_up_at,
             retention: self.config.retention,
             cache_bytes: self.config.cache_bytes / 2,
             backlog_bound: context.admission.room_of(space),
@@ -87,125 +111,118 @@ impl Shard {
             trigger_bytes: self.config.trigger_bytes,
             backlog_events: self.config.backlog_events,
             space_bytes: self.config.space_bytes,
-            lacks_disk: self.quota.lacks_disk(context.now.mono),
+            lacks_disk: self.quota.lacks_disk(now.mono),
             is_being_counted: self.quota.counts.is_checking(space),
             can_be_counted: !self.quota.counts.has_failed(space),
             keyring: &self.config.keyring,
             executors: context.executors,
             is_watched: self.channels.is_watched(space),
-            skipping_is_next: self.life.restores().waiting_to_close(space, context.now.mono).is_some()
+            skipping_is_next: self.life.restores().waiting_to_close(space, now.mono).is_some()
                 || self.waiting.skipping_is_next(space),
             own_sends: self.config.own_sends,
-            may_have_own_rows: self.drain.may_have_own_rows(space),
+            may_have_own_rows: before.outbox_rows > 0 && self.drain.may_have_own_rows(space),
             overdraft: self.quota.overdrafts.of(space),
         };
-        let resident = self.spaces.residents.load(context.txn, space)?;
-        let cached_before = resident.cache.bytes();
+        let Spaces { residents, known_keys, open, yields, .. } = &mut self.spaces;
+        let Resident { prefix, header, cache, open: open_at, .. } = &mut residents[place];
         let none = Unwritten::default();
-        let unwritten = resident.open.as_ref().map_or(&none, |open| &open.unwritten);
-        let with_unwritten = unwritten.over(context.txn, &resident.prefix);
+        let unwritten = open_at.map_or(&none, |at| &open.edits[at].unwritten);
+        let with_unwritten = unwritten.over(context.txn, prefix);
         let view: &dyn View = if unwritten.0.is_empty() { context.txn } else { &with_unwritten };
-        let stored = Reader { view, space, prefix: &resident.prefix };
-        let mut edit = Edit::new(
-            setting,
-            stored,
-            &resident.header,
-            unwritten,
-            &mut resident.cache,
-            &mut self.spaces.known_keys,
-            self.counters,
+        let stored = Reader { view, space, prefix };
+        let edit = &mut Edit::new(
+            &setting,
+            Subject { stored, before, header, unwritten, cache, known_keys },
+            yields,
         );
-
-        let result = edit.apply(rule);
-        if result.is_ok() && edit.gathered.overdraft != setting.overdraft {
-            self.quota.overdrafts.set(space, edit.gathered.overdraft, context.now.mono);
+        edit.apply(rule).inspect_err(|problem| edit.abort(problem))?;
+        if edit.gathered.overdraft != setting.overdraft {
+            self.quota.overdrafts.set(space, edit.gathered.overdraft, now.mono);
         }
-        if let Some(purpose) = edit.gathered.needs_count {
+        if edit.header.outbox_rows > 0
+            && edit.has_changes()
+            && let Some(trims) = self.drain.trims.take(space)
+        {
+            edit.outbox().trim(trims);
+        }
+        Ok(edit.finish())
+    }
+
+    /// What a rule asks of its shard even if it fails.
+    fn take_requests(&mut self, context: &mut Context<'_>, space: &Name, has_succeeded: bool) {
+        let gathered = &self.spaces.yields.gathered;
+        if let Some(purpose) = gathered.needs_count {
             self.quota.counts.ask_for(space, purpose, context.now.mono);
         }
-        context.out.needs_referees |= edit.gathered.needs_referees;
-        if let Some(key) = edit.gathered.first_request {
+        context.out.needs_referees |= gathered.needs_referees;
+        if let Some(key) = gathered.first_request {
             self.outbound.on_queued(space, key);
         }
-        let (runs, applicant, is_watched) = (edit.runs, edit.gathered.applicant, setting.is_watched);
-        let edited = match result {
-            Ok(()) => {
-                if edit.header.outbox_rows > 0
-                    && edit.has_changes()
-                    && let Some(trims) = self.drain.trims.take(space)
-                {
-                    edit.outbox().trim(trims);
-                }
-                edit.finish()
-            }
-            Err(problem) => {
-                edit.abort(&problem);
-                let cached = resident.cache.bytes();
-                self.spaces.residents.resize(cached_before, cached);
-                if let Some(ticket) = applicant {
-                    context.admission.on_verdict(space, ticket, false);
-                }
-                return Err(problem);
-            }
-        };
-        if let Some(ticket) = applicant {
-            context.admission.on_verdict(space, ticket, true);
+        if let Some(ticket) = gathered.applicant {
+            context.admission.on_verdict(space, ticket, has_succeeded);
         }
-        context.admission.on_edit(space, runs, edited.header.pending_events);
-        if (resident.header.lease, resident.header.epoch) != (edited.header.lease, edited.header.epoch) {
+    }
+
+    /// Hands what a rule has yielded to the log, the holder, watchers, waiting clients and the drain, in that order.
+    fn pass_on(
+        &mut self,
+        context: &mut Context<'_>,
+        (space, place): (&Name, Place),
+        before: Header,
+        has_changed: bool,
+    ) {
+        let Spaces { residents, open, yields, .. } = &mut self.spaces;
+        let (bytes, Yield { writes, gathered, counters, runs }) = (yields.bytes(), &mut **yields);
+        let resident = &mut residents[place];
+        let (header, held) = (&resident.header, &mut context.out.held);
+        self.counters += counters;
+        self.written_bytes += bytes as u64;
+        context.admission.on_edit(space, *runs, header.pending_events);
+        if (before.lease, before.epoch) != (header.lease, header.epoch) {
             context.admission.on_lease_change(space);
         }
-        if self.spaces.open.spaces.is_empty() {
+
+        if open.edits.is_empty() {
             context.txn.allow_cut();
         }
-        edited.writes.apply(context.txn);
-        self.written_bytes += edited.bytes as u64;
-        let before = std::mem::replace(&mut resident.header, edited.header.clone());
-        let committed = resident.horizon.advance(context.layers, edited.header.seq);
-        if let (Some(items), Some(holder)) = (edited.feed, edited.header.holder()) {
+        writes.apply(context.txn);
+
+        let committed = resident.horizon.advance(context.layers, header.seq);
+        let has_news = header.seq > before.seq || header.epoch != before.epoch || gathered.repeat_feed;
+        if let Some(holder) = header.holder().filter(|_| has_news) {
             // The holder's waves follow this edit in the same log, so they commit only if it does.
-            let out = &mut context.out.immediate;
-            resident.feed.push(out, space, holder, before.seq, items, (committed, edited.nudge));
+            let (out, items) = (&mut context.out.immediate, gathered.items.drain(..));
+            resident.feed.push(out, space, holder, before.seq, items, (committed, gathered.nudge));
         }
+        self.channels.push(space, header, &gathered.values, context.now.mono, held);
+        held.extend(gathered.rollback.take().map(|evidence| Action::ReportRollback(space.clone(), evidence)));
+
         let is_first = resident.open.is_none();
-        let open = resident.open.get_or_insert_with(|| {
-            self.spaces.open.spaces.push(space.clone());
-            Box::new(OpenEdit::new(before.clone()))
-        });
-        open.has_changed |= edited.has_changed;
-        open.handled += runs.events;
-        let held = &mut context.out.held;
-        if is_watched {
-            self.channels.push(space, &edited.header, edited.values, context.now.mono, held);
-        }
-        held.extend(edited.rollback.map(|evidence| Action::ReportRollback(space.clone(), evidence)));
-        for status in edited.finished {
+        let edit = open.note(&mut resident.open, (space, place), &before, bytes);
+        edit.has_changed |= has_changed;
+        edit.handled += runs.events;
+        for status in gathered.finished.drain(..) {
             self.waiters.finish(space, &status, held);
-            held.extend(open.finish(status));
+            held.extend(edit.finish(status));
         }
-        if !edited.taken.is_empty() {
-            open.unwritten.0.retain(|event| edited.taken.binary_search(&event.seq).is_err());
+        if !gathered.taken.is_empty() {
+            edit.unwritten.0.retain(|event| gathered.taken.binary_search(&event.seq).is_err());
         }
-        open.unwritten.0.extend(edited.accepted.0);
-        let cached = resident.cache.bytes();
-        self.spaces.residents.resize(cached_before, cached);
-        self.counters = edited.counters;
+        gathered.accepted.0.drain(..).for_each(|event| edit.unwritten.0.push(event));
+
+        let header = header.clone();
+        self.track(space, &before, &header);
+        for (target, rows) in self.spaces.yields.gathered.sent.drain(..) {
+            self.drain.on_written((space.clone(), target), rows);
+        }
         if is_first {
-            self.spaces.residents.leave_trail(space);
+            self.spaces.residents.leave_trail(space, place);
             self.leases.leave_trail(space);
             context.admission.leave_trail(space);
         }
-        self.track(space, &before, &edited.header);
-        if edited.has_changed {
+        if has_changed {
             self.save_age_if_due(context);
         }
-        for (target, rows) in edited.sent {
-            self.drain.on_written((space.clone(), target), rows);
-        }
-        if !self.spaces.open.add(edited.bytes) {
-            self.close_edits(context);
-        }
-        Ok(())
     }
 
     /// Keeps all that is known across spaces in step with one space's header, apart from its lease.

@@ -47,7 +47,7 @@ impl OpenFeed {
         space: &Name,
         holder: Holder,
         after: Seq,
-        items: Vec<FeedItem>,
+        items: impl ExactSizeIterator<Item = FeedItem>,
         (committed, nudge): (Seq, bool),
     ) {
         let mut feed = self.continuing(out, space, holder, after);
@@ -65,7 +65,8 @@ impl OpenFeed {
             }
             self.bytes += match &item {
                 FeedItem::Event(event) => event_weight(event),
-                other => encoded_size(other),
+                FeedItem::Wave(fate) => size_of_val(fate),
+                FeedItem::Change(change) => encoded_size(change),
             };
             feed.items.push(item);
         }

@@ -24,7 +24,7 @@ use crate::Context;
 use crate::format::{Header, Reader, SpacePrefix};
 use crate::known_keys::KnownKeys;
 use crate::problem::Result;
-use crate::rules::due;
+use crate::rules::{Yield, due};
 
 #[derive(Debug)]
 pub(super) struct Spaces {
@@ -32,13 +32,15 @@ pub(super) struct Spaces {
     residents: Residents,
     known_keys: KnownKeys,
     open: OpenEdits,
+    /// It is clear between rules.
+    yields: Box<Yield>,
 }
 
 impl Spaces {
     pub fn new(unread: Option<HashRange>, cache_bytes: usize) -> Self {
         let (intake, residents) = (Intake { unread, ..Intake::default() }, Residents::new(cache_bytes));
-        let mut spaces =
-            Self { intake, residents, known_keys: KnownKeys::default(), open: OpenEdits::default() };
+        let (known_keys, open, yields) = Default::default();
+        let mut spaces = Self { intake, residents, known_keys, open, yields };
         spaces.set_max_bytes(cache_bytes);
         spaces
     }
@@ -69,14 +71,15 @@ impl Spaces {
         space: &Name,
         look: impl FnOnce(&Header, Reader<'_>) -> T,
     ) -> Result<T> {
-        let resident = self.residents.load(view, space)?;
+        let place = self.residents.place_of(view, space)?;
+        let resident = &self.residents[place];
         let value = look(&resident.header, Reader { view, space, prefix: &resident.prefix });
         self.residents.evict();
         Ok(value)
     }
 
     pub fn check_invariants(&self, view: &dyn View) {
-        assert!(self.open.spaces.is_empty(), "no edit outlasts its round");
+        assert!(self.open.edits.is_empty(), "no edit outlasts its round");
         self.residents.check_invariants(view);
         self.known_keys.check_invariants();
     }

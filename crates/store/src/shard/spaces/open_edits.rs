@@ -11,6 +11,7 @@ use tidewell_model::storage::Table;
 use tidewell_model::{Millis, Name, Seq, mark};
 
 use super::Spaces;
+use super::residents::Place;
 use crate::context::Asker;
 use crate::format::rows::EVENTS;
 use crate::format::{Header, encode_into};
@@ -22,9 +23,12 @@ use crate::{Action, Context};
 const OPEN_BYTES: usize = 256 << 10;
 /// What a rule counts for beside its rows: about a header.
 const RULE_BYTES: usize = 128;
+const USUAL_EDITS: usize = 128;
 
 #[derive(Debug)]
 pub struct OpenEdit {
+    space: Name,
+    place: Place,
     /// As it was when the edit was opened.
     before: Header,
     pub has_changed: bool,
@@ -35,16 +39,6 @@ pub struct OpenEdit {
 }
 
 impl OpenEdit {
-    pub fn new(before: Header) -> Self {
-        Self {
-            before,
-            has_changed: false,
-            handled: 0,
-            unwritten: Unwritten::default(),
-            askers: SmallVec::new(),
-        }
-    }
-
     /// False unless it is the first to wait for the newest event.
     pub fn wait(&mut self, seq: Seq, asker: Asker, deadline: Millis) -> bool {
         let is_newest = self.unwritten.0.last().is_some_and(|event| event.seq == seq);
@@ -67,31 +61,47 @@ impl OpenEdit {
 
 #[derive(Debug, Default)]
 pub struct OpenEdits {
-    pub spaces: Vec<Name>,
+    pub edits: Vec<OpenEdit>,
     bytes: usize,
     /// It keeps its memory.
     row: Vec<u8>,
 }
 
 impl OpenEdits {
-    /// False if they must be closed now.
-    pub fn add(&mut self, bytes: usize) -> bool {
+    /// For each rule that has succeeded. `at` is where the space's resident notes which edit is its own.
+    pub fn note(
+        &mut self,
+        at: &mut Option<usize>,
+        (space, place): (&Name, Place),
+        before: &Header,
+        bytes: usize,
+    ) -> &mut OpenEdit {
         self.bytes += RULE_BYTES + bytes;
-        self.bytes < OPEN_BYTES
+        let at = *at.get_or_insert_with(|| {
+            let (has_changed, handled, unwritten, askers) = Default::default();
+            let (space, before) = (space.clone(), before.clone());
+            self.edits.push(OpenEdit { space, place, before, has_changed, handled, unwritten, askers });
+            self.edits.len() - 1
+        });
+        &mut self.edits[at]
+    }
+
+    pub fn are_too_large(&self) -> bool {
+        self.bytes >= OPEN_BYTES
     }
 }
 
 impl Spaces {
     /// False unless the event is in the space's open edit, which then answers.
     pub fn wait_within_edit(&mut self, space: &Name, seq: Seq, asker: Asker, deadline: Millis) -> bool {
-        let open = self.residents.get_mut(space).and_then(|resident| resident.open.as_mut());
-        open.is_some_and(|open| open.wait(seq, asker, deadline))
+        let at = self.residents.get(space).and_then(|resident| resident.open);
+        at.is_some_and(|at| self.open.edits[at].wait(seq, asker, deadline))
     }
 }
 
 impl Shard {
     pub fn has_open_edits(&self) -> bool {
-        !self.spaces.open.spaces.is_empty()
+        !self.spaces.open.edits.is_empty()
     }
 
     /// Must follow [`Self::handle`] and [`Self::tick`] before what they have written is read or committed.
@@ -99,18 +109,16 @@ impl Shard {
         if !self.has_open_edits() {
             return;
         }
-        let OpenEdits { spaces, bytes, row } = &mut self.spaces.open;
-        let (mut cached_before, mut cached) = (0, 0);
-        for space in spaces.drain(..) {
-            let resident =
-                self.spaces.residents.get_mut(&space).expect("a space with an open edit is not evicted");
-            let mut open = resident.open.take().expect("it is listed as open");
+        let OpenEdits { edits, bytes, row } = &mut self.spaces.open;
+        let mut cached = 0;
+        for open in edits.iter_mut() {
+            let (space, resident) = (&open.space, &mut self.spaces.residents[open.place]);
+            resident.open = None;
             if open.has_changed {
                 row.clear();
                 encode_into(row, &resident.header.hot);
                 context.txn.put(Table::Spaces, resident.prefix.bytes(), row);
             }
-            cached_before += resident.cache.bytes();
             for event in std::mem::take(&mut open.unwritten.0) {
                 row.clear();
                 resident.prefix.write_key(EVENTS.tag, &event.seq, row);
@@ -120,16 +128,17 @@ impl Shard {
                 if let Some((seq, asker, deadline)) = open.asker_of(event.seq) {
                     let status =
                         EventStatus { id: event.id.clone(), seq, finished: None, cause: Default::default() };
-                    self.waiters.add(&space, asker, status, deadline);
+                    self.waiters.add(space, asker, status, deadline);
                 }
-                resident.cache.keep_event(event, self.config.cache_bytes / 2);
+                cached += resident.cache.keep_event(event, self.config.cache_bytes / 2);
             }
-            cached += resident.cache.bytes();
-            self.leases.track(&space, &open.before, &resident.header, open.handled, context.now.mono);
+            self.leases.track(space, &open.before, &resident.header, open.handled, context.now.mono);
         }
         *bytes = 0;
+        edits.clear();
+        edits.shrink_to(USUAL_EDITS);
         row.clear();
         row.shrink_to(OPEN_BYTES / 16);
-        self.spaces.residents.resize(cached_before, cached);
+        self.spaces.residents.resize(0, cached);
     }
 }

@@ -1,14 +1,14 @@
 //! The spaces whose header and rows the leader holds in memory, within a bound.
 
 use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
+use std::ops::{Index, IndexMut};
 
+use slab::Slab;
 use tidewell_model::storage::{HashRange, View};
 use tidewell_model::trail::Needed;
 use tidewell_model::{HashMap, Name};
 
 use super::feeds::{Horizon, OpenFeed};
-use super::open_edits::OpenEdit;
 use crate::format::{Header, Reader, SpacePrefix};
 use crate::problem::Result;
 use crate::rules::Cache;
@@ -21,15 +21,35 @@ pub struct Resident {
     pub prefix: SpacePrefix,
     pub header: Header,
     pub cache: Cache,
-    pub open: Option<Box<OpenEdit>>,
+    /// Its place among the open edits. It is not evicted while it has one.
+    pub open: Option<usize>,
     pub feed: OpenFeed,
     pub horizon: Horizon,
     was_used: bool,
 }
 
+/// Finds a resident without its name, until the next eviction.
+#[derive(Clone, Copy, Debug)]
+pub struct Place(usize);
+
+impl Index<Place> for Residents {
+    type Output = Resident;
+
+    fn index(&self, place: Place) -> &Resident {
+        &self.all[place.0]
+    }
+}
+
+impl IndexMut<Place> for Residents {
+    fn index_mut(&mut self, place: Place) -> &mut Resident {
+        &mut self.all[place.0]
+    }
+}
+
 #[derive(Debug)]
 pub struct Residents {
-    by_name: HashMap<Name, Box<Resident>>,
+    all: Slab<Box<Resident>>,
+    by_name: HashMap<Name, Place>,
     /// The order of eviction. A space that has been used again goes round once more.
     queue: VecDeque<Name>,
     bytes: usize,
@@ -38,7 +58,7 @@ pub struct Residents {
 
 impl Residents {
     pub fn new(max_bytes: usize) -> Self {
-        Self { by_name: HashMap::default(), queue: VecDeque::new(), bytes: 0, max_bytes }
+        Self { all: Slab::new(), by_name: HashMap::default(), queue: VecDeque::new(), bytes: 0, max_bytes }
     }
 
     pub fn bytes(&self) -> usize {
@@ -58,9 +78,7 @@ impl Residents {
             }
             // Both count within one session's output and layers.
             (resident.feed, resident.horizon) = Default::default();
-            self.bytes += RESIDENT_BYTES + resident.cache.bytes();
-            self.by_name.insert(space.clone(), resident);
-            self.queue.push_back(space);
+            self.add(space, resident);
         }
     }
 
@@ -78,57 +96,47 @@ impl Residents {
     }
 
     pub fn get(&self, space: &Name) -> Option<&Resident> {
-        self.by_name.get(space).map(Box::as_ref)
+        self.by_name.get(space).map(|&place| &self[place])
     }
 
-    pub fn get_mut(&mut self, space: &Name) -> Option<&mut Resident> {
-        self.by_name.get_mut(space).map(Box::as_mut)
+    pub fn leave_trail(&self, space: &Name, place: Place) {
+        Needed::BySpace.get(&self.by_name, space);
+        Needed::BySpace.note(&self.all[place.0]);
+        Needed::BySpace.note(&self[place]);
+        Needed::BySpace.note_shared(&*self[place].header.cold);
     }
 
-    pub fn leave_trail(&self, space: &Name) {
-        let Some(resident) = Needed::BySpace.get(&self.by_name, space) else { return };
-        Needed::BySpace.note(&**resident);
-        Needed::BySpace.note_shared(&*resident.header.cold);
-        Needed::BySpace.note(&**resident.prefix.bytes());
-    }
-
-    pub fn load(&mut self, view: &dyn View, space: &Name) -> Result<&mut Resident> {
-        self.get_or_add(space, |prefix| Reader { view, space, prefix }.header())
+    /// Loads the space if it is not resident.
+    pub fn place_of(&mut self, view: &dyn View, space: &Name) -> Result<Place> {
+        self.find_or_add(space, |prefix| Reader { view, space, prefix }.header())
     }
 
     /// For a header that has just been read.
     pub fn keep(&mut self, space: &Name, header: &Header) {
-        self.get_or_add(space, |_| Ok(header.clone())).ok();
+        self.find_or_add(space, |_| Ok(header.clone())).ok();
     }
 
-    fn get_or_add(
+    fn find_or_add(
         &mut self,
         space: &Name,
         header: impl FnOnce(&SpacePrefix) -> Result<Header>,
-    ) -> Result<&mut Resident> {
-        match self.by_name.entry(space.clone()) {
-            Entry::Occupied(entry) => {
-                let resident = entry.into_mut();
-                resident.was_used = true;
-                Ok(resident)
-            }
-            Entry::Vacant(entry) => {
-                let prefix = SpacePrefix::of(space);
-                let header = header(&prefix)?;
-                self.bytes += RESIDENT_BYTES;
-                self.queue.push_back(space.clone());
-                let (cache, open, feed, horizon) = Default::default();
-                Ok(entry.insert(Box::new(Resident {
-                    prefix,
-                    header,
-                    cache,
-                    open,
-                    feed,
-                    horizon,
-                    was_used: false,
-                })))
-            }
+    ) -> Result<Place> {
+        if let Some(&place) = self.by_name.get(space) {
+            self[place].was_used = true;
+            return Ok(place);
         }
+        let prefix = SpacePrefix::of(space);
+        let (header, (cache, open, feed, horizon)) = (header(&prefix)?, Default::default());
+        let resident = Resident { prefix, header, cache, open, feed, horizon, was_used: false };
+        Ok(self.add(space.clone(), Box::new(resident)))
+    }
+
+    fn add(&mut self, space: Name, resident: Box<Resident>) -> Place {
+        self.bytes += RESIDENT_BYTES + resident.cache.bytes();
+        let place = Place(self.all.insert(resident));
+        self.by_name.insert(space.clone(), place);
+        self.queue.push_back(space);
+        place
     }
 
     /// Notes that a resident's cache has changed in size.
@@ -141,7 +149,7 @@ impl Residents {
         while self.bytes > self.max_bytes
             && let Some(space) = self.queue.pop_front()
         {
-            let resident = self.by_name.get_mut(&space).expect("every queued space is resident");
+            let resident = &mut self.all[self.by_name[&space].0];
             if resident.open.is_some() {
                 // Its closing goes on from here.
                 return self.queue.push_front(space);
@@ -157,14 +165,17 @@ impl Residents {
     }
 
     fn remove(&mut self, space: &Name) -> Option<Box<Resident>> {
-        self.by_name.remove(space).inspect(|resident| self.bytes -= RESIDENT_BYTES + resident.cache.bytes())
+        let resident = self.all.remove(self.by_name.remove(space)?.0);
+        self.bytes -= RESIDENT_BYTES + resident.cache.bytes();
+        Some(resident)
     }
 
     pub fn check_invariants(&self, view: &dyn View) {
         assert_eq!(self.queue.len(), self.by_name.len(), "each resident is in line for eviction once");
-        let weights = self.by_name.values().map(|it| RESIDENT_BYTES + it.cache.bytes());
+        let weights = self.all.iter().map(|(_, it)| RESIDENT_BYTES + it.cache.bytes());
         assert_eq!(self.bytes, weights.sum::<usize>(), "the residents' size is counted");
-        for (space, resident) in &self.by_name {
+        for (space, &place) in &self.by_name {
+            let resident = &self[place];
             if let Ok(stored) = (Reader { view, space, prefix: &resident.prefix }).header() {
                 assert_eq!(resident.header, stored, "the header of {space} in memory is the one written");
             }
