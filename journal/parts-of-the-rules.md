@@ -1,0 +1,50 @@
+# The rules in parts
+
+## The problem
+
+Every rule was a method of one struct, `Edit`: 359 methods in 62 files, and each could change all 32 of its fields, the whole header, the whole cache and any row.
+`Shard` had 48 fields, which 34 files shared. A reader could find a rule, but could not tell what was safe to touch.
+
+A script listed who wrote what. Ownership was nearly there already: of 64 families of rows, ten had two writers and none had more. Nothing said so, and nothing kept it so.
+
+## Options
+
+Only the last was built.
+
+| Option | |
+|---|---|
+| Restate's way: a rule is generic over its storage, and a bound such as `S: WriteStateTable` names each table that it writes | A caller needs all its callees' bounds. Its commands are leaves, but our rules call each other in circles: accepting an event can fail it, which sends a reply, which is accepted. So nearly every rule would need nearly every bound, and be compiled once for each caller. |
+| A struct for each part, which borrows just its own fields | The same circles: a part must lend its callee what it does not hold itself. |
+| A wrapper for each part, with `Deref` to the edit | It hides nothing, and a borrow of one field would borrow all. |
+| **One struct with a type parameter that names the part** | Chosen. |
+
+## What was built
+
+`Edit<'_, part::Queue>` has the same layout as `Edit<'_, part::Outbox>`, but other methods. There are 26 parts (`store/part.rs`).
+
+- **Any part may read everything.** A wrong read is a local bug, and reads are most of the code.
+- **A family of rows names its one writer** in its type, so `self.put(&EVENTS, …)` compiles only in the queue. Deleting a space, restoring it, expiry and re-encryption may write any row, by methods of other names.
+- **The header, the cache and an edit's other state are lent.** A part gets a method for each field that it may change, from one table (`store/rules/edit/parts.rs`). Most fields have one owner, and a few have two or three.
+- **A call into another part shows,** as in `self.outbox().send(…)`, and compiles only if the table lists it. The step from part to part is a cast of a pointer, which is the crate's only `unsafe`.
+
+The conversion was one script, since other work was under way in the same files. It changed about 850 lines and no behaviour. Thirteen calls had to have an argument computed first.
+
+`Shard` now has 20 fields. Its folders each keep their state private: `spaces`, `leases`, `drain`, `waiting`, `chores`, `quota`, `life`, `standing` and `overview`.
+
+## What is still wide
+
+- The parts' calls still form circles, and the shard may start a rule of 23 parts. The table shows that, and does not forbid it.
+- `Shard`'s methods can all call each other. Only its data is divided.
+- A part's files lie in the folders `events`, `effects` and `direct`, and not in one of their own.
+
+## Names
+
+| Was | Is | The old name now means only |
+|---|---|---|
+| `Allowance`, of writes under an index that lags | `IndexCredit` | |
+| `Ticket`, of a waiting client | `Lapse` | A request's place by seniority |
+| `Tick`, a schedule's row | `NextTick` | The pace of a node's commits |
+| `Claim`, of an idempotency key | `KeyClaim` | |
+| `Lane`, of HTTP requests to one host | `HostLine` | A thread for spaces |
+| `Health`, `Watch` and `Due`, of holders | `HolderState`, `Progress`, `Overdue` | |
+| "Room", for a backlog's length, a filter's capacity or watches' memory | `backlog_bound`, `free`, `check_memory` | In the rules, the bytes that a space may store |
