@@ -1,7 +1,7 @@
 //! What the executor alone spends on an event of the `tidewell` workload, on one lane's share of its spaces.
 //!
 //! The leader and the programs are stand-ins that do next to nothing, and every run does the same. So allocations and, under
-//! `valgrind --tool=callgrind --toggle-collect='*measured*'`, instructions and cache misses can be compared exactly.
+//! `valgrind --tool=callgrind --cache-sim=yes --instr-atstart=no`, instructions and cache misses can be compared exactly.
 //! The arguments are the number of client events, and `cold` to count from the first one on, with the opening of its space.
 
 use std::alloc::{GlobalAlloc, Layout, System};
@@ -319,9 +319,19 @@ impl Lane {
         }
     }
 
-    #[inline(never)]
-    fn measured(&mut self, events: usize) {
-        self.run(events);
+}
+
+/// Valgrind's request to begin counting, which does nothing anywhere else.
+fn start_callgrind() {
+    // SAFETY: the rotations add up to none, and the request is only read.
+    #[cfg(target_arch = "x86_64")]
+    unsafe {
+        let request = [0x4354_0004u64, 0, 0, 0, 0, 0];
+        std::arch::asm!(
+            "rol rdi, 3; rol rdi, 13; rol rdi, 61; rol rdi, 51; xchg rbx, rbx",
+            in("rax") &request,
+            inout("rdx") 0u64 => _,
+        );
     }
 }
 
@@ -335,7 +345,8 @@ fn main() {
     let (before, allocations, bytes) =
         (lane.executor.stats(), ALLOCATIONS.load(Relaxed), BYTES.load(Relaxed));
     let began = Instant::now();
-    lane.measured(events);
+    start_callgrind();
+    lane.run(events);
     let (micros, after) = (began.elapsed().as_micros(), lane.executor.stats());
     let each = |total: u64| total as f64 / events as f64;
     println!(
@@ -347,4 +358,6 @@ fn main() {
         each((BYTES.load(Relaxed) - bytes) as u64),
         each(micros as u64),
     );
+    // Or dropping it would count.
+    std::mem::forget(lane);
 }
