@@ -318,7 +318,6 @@ impl Lane {
             }
         }
     }
-
 }
 
 /// Valgrind's request to begin counting, which does nothing anywhere else.

@@ -16,14 +16,17 @@ use tidewell_model::trail::Needed;
 use tidewell_model::{BootId, Epoch, HashMap, HashSet, Message, Millis, Name, NodeId, Now, mark, trail};
 
 use crate::Config;
+use crate::buffers::Trade;
 use crate::context::{Context, Purpose};
 use crate::engine::Engine;
 use crate::errands::{DoneErrand, Errand};
 use crate::ids::{NO_SPACE, SpaceId};
 use crate::rota::{Appetite, Rota};
 use crate::scheduler::query::{Asker, Query};
+use crate::space::Spare;
 use crate::space::{Ending, Levels, Space};
 use crate::stats::Stats;
+use crate::table::Table;
 use crate::view::opening::Start;
 
 /// How many cells eviction may look at in one round, while all the thread's spaces wait.
@@ -69,16 +72,14 @@ pub struct Executor<R: Runner> {
     cx: Context,
     engine: Engine<R>,
     ids: HashMap<Name, SpaceId>,
-    slots: HashMap<SpaceId, Box<Slot>>,
-    /// The keys of `slots`, in the order in which eviction goes round.
-    round: BTreeSet<SpaceId>,
-    next_id: SpaceId,
+    slots: Table<Slot>,
+    spare: Box<Spare>,
     /// Spaces that may have work, in the order of their stints.
     rota: Rota,
     to_flush: Vec<SpaceId>,
     timers: BTreeSet<(Millis, SpaceId)>,
-    /// The space that eviction has got to.
-    hand: SpaceId,
+    /// The place among the slots that eviction has got to.
+    hand: usize,
     /// The rounds since the last tick in which eviction freed too little.
     short_evictions: u32,
     /// How many spaces eviction has gone through without reaching its goal.
@@ -95,9 +96,8 @@ impl<R: Runner> Executor<R> {
             cx: Context::new(config, runner.seed_of_cluster()),
             engine: Engine::new(runner),
             ids: HashMap::default(),
-            slots: HashMap::default(),
-            round: BTreeSet::new(),
-            next_id: 0,
+            slots: Table::default(),
+            spare: Box::default(),
             rota: Rota::default(),
             to_flush: Vec::new(),
             timers: BTreeSet::new(),
@@ -141,7 +141,7 @@ impl<R: Runner> Executor<R> {
                 }
             }
             Message::Inspect { id: call, space, epoch } => {
-                let space = self.ids.get(&space).map(|id| &self.slots[id].space);
+                let space = self.ids.get(&space).and_then(|id| self.slots.get(*id)).map(|slot| &slot.space);
                 let waits = space.filter(|it| it.epoch() == epoch).map(|it| Response::Waits(it.waits()));
                 self.cx.reply(from, call, waits.ok_or(Refusal::Elsewhere(None)));
             }
@@ -165,9 +165,10 @@ impl<R: Runner> Executor<R> {
     pub fn visit(&mut self, now: Now, from: NodeId, feed: Feed) {
         self.cx.set_time(now);
         let Some(id) = self.addressee_of(from, &feed) else { return };
-        let slot = &mut **self.slots.get_mut(&id).expect("it has been opened");
+        let slot = self.slots.get_mut(id).expect("it has been opened");
         let items = feed.items.len() as u32 + if slot.in_rota { 0 } else { SPARE_ITEMS };
         let until = self.engine.runner.time_spent() + RUNS_PER_ITEM * items;
+        slot.space.trade(&mut self.spare, Trade::Borrow);
         slot.space.on_feed(&mut self.cx, feed);
         let (mut stints, mut has_work) = (0, true);
         while has_work
@@ -199,7 +200,7 @@ impl<R: Runner> Executor<R> {
     pub fn report_usage(&mut self) -> bool {
         let reports = self.cx.caller.unanswered().filter(|(_, (id, _))| *id == NO_SPACE);
         let waiting = HashSet::from_iter(reports.map(|(space, _)| space.clone()));
-        for id in &self.round {
+        for id in Vec::from_iter(self.slots.iter().map(|(id, _)| id)) {
             if let Some(slot) = self.slots.get_mut(id).filter(|slot| !waiting.contains(slot.space.name())) {
                 slot.space.report_usage(&mut self.cx);
             }
@@ -211,10 +212,10 @@ impl<R: Runner> Executor<R> {
     pub fn describe(&self, sets: &mut [WorkingSet], mut most_docs: usize) {
         let mut seen = HashSet::default();
         for set in sets {
-            let Some(id) = self.ids.get(&set.space) else { continue };
+            let Some(slot) = self.ids.get(&set.space).and_then(|id| self.slots.get(*id)) else { continue };
             let docs = (DOCS_PER_COMMIT * (set.activity as usize + 1)).min(most_docs / 4);
             let is_news = |hash: &_| seen.insert(*hash) && self.engine.runner.known_code(hash).is_some();
-            self.slots[id].space.view().describe(set, docs, is_news);
+            slot.space.view().describe(set, docs, is_news);
             most_docs -= set.docs.len();
         }
     }
@@ -246,7 +247,7 @@ impl<R: Runner> Executor<R> {
                 && caller.leader(space.space_hash()) == Some(node)
         });
         for id in BTreeSet::from_iter(calls.map(|(_, (id, _))| *id)) {
-            let Some(slot) = self.slots.get_mut(&id).filter(|slot| now.mono >= slot.next_sign_at) else {
+            let Some(slot) = self.slots.get_mut(id).filter(|slot| now.mono >= slot.next_sign_at) else {
                 continue;
             };
             slot.next_sign_at = now.mono + SIGNS_EVERY;
@@ -258,13 +259,16 @@ impl<R: Runner> Executor<R> {
     pub fn tick(&mut self, now: Now) {
         self.cx.set_time(now);
         if std::mem::take(&mut self.has_orphans) {
-            self.cx.caller.retain(|(id, _)| *id == NO_SPACE || self.slots.contains_key(id));
+            self.cx.caller.retain(|(id, _)| *id == NO_SPACE || self.slots.get(*id).is_some());
         }
         self.cx.caller.tick(now.mono);
         self.hand_out_answers();
-        let later = self.timers.split_off(&(now.mono + 1, 0));
-        for (_, id) in std::mem::replace(&mut self.timers, later) {
-            self.slots.get_mut(&id).expect("a closed space has no timer").timer = None;
+        let is_due = |(at, _): &(Millis, _)| *at <= now.mono;
+        let due = std::iter::from_fn(|| {
+            self.timers.first().is_some_and(is_due).then(|| self.timers.pop_first())?
+        });
+        for (_, id) in Vec::from_iter(due) {
+            self.slots.get_mut(id).expect("a closed space has no timer").timer = None;
             self.wake(id, Space::on_timer);
         }
         if let Some(wait) = self.cx.waits.tick(now.mono) {
@@ -277,8 +281,9 @@ impl<R: Runner> Executor<R> {
     pub fn work(&mut self, now: Now) -> bool {
         self.cx.set_time(now);
         let Some(id) = self.rota.next() else { return self.cx.litter.pop().is_some() };
-        if let Some(slot) = self.slots.get_mut(&id) {
+        if let Some(slot) = self.slots.get_mut(id) {
             trail::follow(slot.space.name());
+            slot.space.trade(&mut self.spare, Trade::Borrow);
             let runs_took;
             (slot.in_rota, runs_took) = slot.take_stint(&mut self.cx, &mut self.engine);
             self.rota.charge(runs_took);
@@ -301,16 +306,16 @@ impl<R: Runner> Executor<R> {
         self.cx.litter.pop();
         self.evict();
         while let Some((id, batch)) = self.cx.large_loads.next(now.mono) {
-            if let Some(slot) = self.slots.get(&id) {
+            if let Some(slot) = self.slots.get(id) {
                 slot.space.view().ask_for_batch(&mut self.cx, batch);
             }
         }
         for id in std::mem::take(&mut self.to_flush) {
-            let Some(slot) = self.slots.get_mut(&id) else { continue };
+            let Some(slot) = self.slots.get_mut(id) else { continue };
             slot.space.flush(&mut self.cx);
             self.account(id);
             // What the caps held back goes when one of the space's own calls has been answered.
-            self.slots.entry(id).and_modify(|slot| slot.to_flush = false);
+            self.slots.get_mut(id).into_iter().for_each(|slot| slot.to_flush = false);
         }
         self.cx.caller.outgoing.drain(..)
     }
@@ -336,8 +341,8 @@ impl<R: Runner> Executor<R> {
     }
 
     pub fn check_invariants(&self) {
-        assert_eq!((self.ids.len(), self.round.len()), (self.slots.len(), self.slots.len()));
-        self.slots.values().for_each(|slot| slot.space.check_invariants());
+        assert_eq!(self.ids.len(), self.slots.len());
+        self.slots.iter().for_each(|(_, slot)| slot.space.check_invariants());
     }
 
     /// How long the oldest of the quick spaces has waited for the thread.
@@ -358,8 +363,8 @@ impl<R: Runner> Executor<R> {
         }
         trail::follow(name);
         if let Some(&id) = Needed::BySpace.get(&self.ids, name) {
-            Needed::BySpace.get(&self.slots, &id).inspect(|&slot| Needed::BySpace.note(&**slot));
-            let slot = &mut **self.slots.get_mut(&id).expect("a space with an id is open");
+            let slot = self.slots.get_mut(id).expect("a space with an id is open");
+            Needed::BySpace.note(slot);
             let held = slot.space.epoch();
             if epoch.leadership != held.leadership {
                 // After a rollback the newer lease may have the lower number, so only the store can tell.
@@ -378,30 +383,27 @@ impl<R: Runner> Executor<R> {
     }
 
     fn open(&mut self, name: Name, epoch: Epoch, start: Start) -> SpaceId {
-        self.next_id += 1;
         self.cx.stats.spaces_opened += 1;
-        let id = self.next_id;
-        let space = Space::new(id, name.clone(), epoch, start, &self.cx);
-        let slot = Slot {
-            space,
-            levels: Levels::default(),
-            timer: None,
-            in_rota: false,
-            appetite: Appetite::default(),
-            to_flush: false,
-            next_sign_at: 0,
-            successor: None,
-        };
+        let id = self.slots.add(|id| {
+            Box::new(Slot {
+                space: Space::new(id, name.clone(), epoch, start, &self.cx),
+                levels: Levels::default(),
+                timer: None,
+                in_rota: false,
+                appetite: Appetite::default(),
+                to_flush: false,
+                next_sign_at: 0,
+                successor: None,
+            })
+        });
         self.ids.insert(name, id);
-        self.round.insert(id);
-        self.slots.insert(id, Box::new(slot));
         id
     }
 
     fn close(&mut self, id: SpaceId) {
-        let slot = self.slots.remove(&id).expect("only an open space is closed");
+        let slot = self.slots.remove(id).expect("only an open space is closed");
         self.ids.remove(slot.space.name());
-        self.round.remove(&id);
+
         self.has_orphans = true;
         if let Some(at) = slot.timer {
             self.timers.remove(&(at, id));
@@ -420,8 +422,9 @@ impl<R: Runner> Executor<R> {
 
     /// Tells a space something, and gives it a stint.
     fn wake(&mut self, id: SpaceId, tell: impl FnOnce(&mut Space, &mut Context)) {
-        let Some(slot) = self.slots.get_mut(&id) else { return };
+        let Some(slot) = self.slots.get_mut(id) else { return };
         trail::follow(slot.space.name());
+        slot.space.trade(&mut self.spare, Trade::Borrow);
         tell(&mut slot.space, &mut self.cx);
         if !std::mem::replace(&mut slot.in_rota, true) {
             self.rota.wake(id, slot.space.demand(slot.appetite), self.cx.now);
@@ -431,10 +434,11 @@ impl<R: Runner> Executor<R> {
 
     /// Takes note of all that a space's last step changed.
     fn account(&mut self, id: SpaceId) {
-        let slot = self.slots.get_mut(&id).expect("the space has just been used");
+        let slot = self.slots.get_mut(id).expect("the space has just been used");
         for run in slot.space.take_dropped_runs() {
             self.engine.take(run);
         }
+        slot.space.trade(&mut self.spare, Trade::GiveBack);
         let levels = slot.space.levels();
         levels.replace(std::mem::replace(&mut slot.levels, levels), &mut self.cx);
         if slot.space.has_output() && !std::mem::replace(&mut slot.to_flush, true) {
@@ -486,15 +490,15 @@ impl<R: Runner> Executor<R> {
                 self.short_evictions += EVICTION_ROUNDS;
                 return;
             }
-            let Some(&id) = self.round.range(self.hand..).next() else {
+            let Some((place, id)) = self.slots.first_from(self.hand) else {
                 self.hand = 0;
                 continue;
             };
             // Freeing a little more than needed keeps a full cache from being swept at every flush.
             let wanted = excess + goal / 256;
-            let slot = self.slots.get_mut(&id).expect("the round holds open spaces");
+            let slot = self.slots.get_mut(id).expect("it has just been found");
             let finished = slot.space.evict(&mut self.cx, wanted, &mut visits);
-            self.hand = id + u64::from(finished);
+            self.hand = place + usize::from(finished);
             if slot.space.can_work(&self.cx) && !std::mem::replace(&mut slot.in_rota, true) {
                 self.rota.join(id, slot.space.demand(slot.appetite), self.cx.now);
                 // The thread may be about to sleep, until its next tick.

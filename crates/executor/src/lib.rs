@@ -6,6 +6,7 @@
 //! A module uses only those of its own group below, and of earlier ones. `tests/imports.rs` holds the crate to that.
 
 // What depends on no space.
+mod buffers;
 mod cache;
 mod codes;
 mod config;
@@ -19,9 +20,11 @@ mod loader;
 mod memory_line;
 mod party;
 mod portions;
+mod rare;
 mod rota;
 mod size;
 mod stats;
+mod table;
 mod watch_memory;
 
 // What the spaces of a thread share.

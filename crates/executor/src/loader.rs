@@ -13,6 +13,7 @@ use tidewell_model::{CodeHash, DocId, HashMap, Millis, Name, Seq, backoff};
 
 use crate::cache::{CellIx, JobId};
 use crate::party::Party;
+use crate::rare::has_a_blank;
 use crate::size::capacity_for;
 
 const FIRST_RETRY: Millis = 10;
@@ -135,6 +136,8 @@ pub struct Loader {
     /// Those of them that have failed before.
     pub retries_in_flight: usize,
 }
+
+has_a_blank!(Loader);
 
 impl Loader {
     /// True if the load is new.

@@ -29,6 +29,8 @@ pub use cells::Chunk;
 pub use range_readers::RangeReaders;
 use span::{Span, SpanSet, just_above};
 
+use crate::rare::Rare;
+use crate::rare::has_a_blank;
 use crate::size::Size;
 
 const CELL_BYTES: usize = size_of::<Cell>() + 48;
@@ -47,6 +49,8 @@ struct Order {
     complete: SpanSet,
 }
 
+has_a_blank!([Order; 4]);
+
 /// Every index lists its `t` rows, and its readers its `k` and `e` rows. Neither needs the many others in order.
 fn order_of(id_or_prefix: &str) -> usize {
     let Some(rest) = id_or_prefix.strip_prefix(INDEX_ROWS) else { return 0 };
@@ -60,10 +64,10 @@ fn order_of(id_or_prefix: &str) -> usize {
 #[derive(Default)]
 pub struct Cache {
     cells: Cells,
-    orders: [Order; 4],
+    orders: Rare<[Order; 4]>,
     /// How many ranges in flight were asked for at each seq.
     range_loads: BTreeMap<Seq, usize>,
-    range_readers: RangeReaders,
+    range_readers: Rare<RangeReaders>,
     hand: usize,
     bytes: usize,
 }
@@ -86,7 +90,13 @@ impl Cache {
     pub fn bytes(&self) -> usize {
         self.bytes
             + self.cells.spare_bytes()
-            + self.orders.iter().map(|order| order.complete.len() * SPAN_BYTES).sum::<usize>()
+            + self
+                .orders
+                .used()
+                .into_iter()
+                .flatten()
+                .map(|order| order.complete.len() * SPAN_BYTES)
+                .sum::<usize>()
     }
 
     pub fn cells(&self) -> impl Iterator<Item = &Cell> {
@@ -138,7 +148,7 @@ impl Cache {
     }
 
     fn is_complete_at(&self, id: &str) -> bool {
-        self.orders[order_of(id)].complete.contains(id)
+        self.orders.used().is_some_and(|orders| orders[order_of(id)].complete.contains(id))
     }
 
     /// The node at a place that may since have been freed.
@@ -276,7 +286,9 @@ impl Cache {
         }
         self.hand = 0;
         self.cells.shrink();
-        for order in self.orders.iter_mut().filter(|order| order.complete.len() > SPANS_KEPT) {
+        for order in
+            self.orders.used_mut().into_iter().flatten().filter(|order| order.complete.len() > SPANS_KEPT)
+        {
             order.complete.keep_only(held);
         }
         true
@@ -289,8 +301,11 @@ impl Cache {
         if in_use || std::mem::take(&mut cell.recent) {
             return;
         }
-        let complete = &mut self.orders[order_of(&cell.id)].complete;
-        if cell.is_listed() && complete.contains(&cell.id) {
+        if let Some(Order { complete, .. }) =
+            self.orders.used_mut().map(|orders| &mut orders[order_of(&cell.id)])
+            && cell.is_listed()
+            && complete.contains(&cell.id)
+        {
             if held.contains(&cell.id) {
                 return;
             }
@@ -306,11 +321,12 @@ impl Cache {
 
     fn edit(&mut self, ix: CellIx, edit: impl FnOnce(&mut Cell)) {
         let cell = self.cells.get_mut(ix).expect("a cell in use is not evicted");
-        let was_listed = cell.is_listed();
+        let listed = self.orders.used_mut().and_then(|orders| orders[order_of(&cell.id)].listed.as_mut());
+        let was_listed = listed.is_some() && cell.is_listed();
         self.bytes -= cell.value_bytes();
         edit(cell);
         self.bytes += cell.value_bytes();
-        match &mut self.orders[order_of(&cell.id)].listed {
+        match listed {
             Some(listed) if was_listed && !cell.is_listed() => drop(listed.remove(&cell.id)),
             Some(listed) if !was_listed && cell.is_listed() => drop(listed.insert(cell.id.clone(), ix)),
             _ => {}

@@ -7,6 +7,7 @@ use tidewell_model::wave::IdRange;
 use tidewell_model::{DocId, HashMap, Text};
 
 use crate::cache::Reader;
+use crate::rare::has_a_blank;
 
 /// Each range is filed under the longest text that all its ids start with.
 pub struct RangeReaders<R = Reader> {
@@ -14,6 +15,8 @@ pub struct RangeReaders<R = Reader> {
     /// How many stems there are of each length.
     lengths: BTreeMap<usize, usize>,
 }
+
+has_a_blank!(RangeReaders);
 
 fn stem(range: &IdRange) -> &str {
     let (Some(above), Some(below)) = (&range.above, &range.below) else { return &range.prefix };

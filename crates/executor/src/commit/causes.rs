@@ -20,6 +20,7 @@ use tidewell_model::{DocId, Name, Seq, Text, mark};
 use crate::cache::Cache;
 use crate::cache::span::Span;
 use crate::footprint::Footprint;
+use crate::rare::has_a_blank;
 
 /// No change can be nearer to its cause than an event with fewer.
 const LEAST_CHANGES: u8 = 2;
@@ -45,15 +46,16 @@ impl Written {
     }
 }
 
+/// Only a space whose triggers fire triggers has them.
 #[derive(Default)]
 pub struct Causes {
-    /// Only a space whose triggers fire triggers keeps anything.
-    is_wanted: bool,
     written: BTreeMap<DocId, Written>,
     commits: Vec<Seq>,
     /// The hops of each handler's last run, by the first document that it wrote.
     rounds: BTreeMap<(Name, Text, DocId), Hops>,
 }
+
+has_a_blank!(Causes);
 
 impl Causes {
     pub fn bytes(&self) -> usize {
@@ -62,7 +64,11 @@ impl Causes {
             + self.rounds.len() * size_of::<(Name, Text, DocId, Hops)>()
     }
 
-    /// The hops of a run that has output, if they are fewer than its event's.
+    pub fn may_be_nearer(event: &Event) -> bool {
+        event.hops.changes >= LEAST_CHANGES
+    }
+
+    /// The hops of such an event's run that has output, if they are fewer than its event's.
     pub fn nearer(
         &mut self,
         event: &Event,
@@ -70,10 +76,6 @@ impl Causes {
         first_write: Option<&DocId>,
         cache: &Cache,
     ) -> Option<Hops> {
-        if event.hops.changes < LEAST_CHANGES {
-            return None;
-        }
-        self.is_wanted = true;
         let earlier = &self.commits[..self.commits.partition_point(|seq| *seq < event.seq)];
         let queued_by = earlier.last().copied().unwrap_or(0);
         let mut nearest = event.hops;
@@ -125,22 +127,18 @@ impl Causes {
 
     /// A wave's or a client's.
     pub fn on_commit(&mut self, seq: Seq) {
-        if self.is_wanted {
-            self.forget_if_full();
-            self.commits.push(seq);
-        }
+        self.forget_if_full();
+        self.commits.push(seq);
     }
 
     pub fn note(&mut self, id: &DocId, seq: Seq, hops: Hops) {
-        if self.is_wanted {
-            self.forget_if_full();
-            self.written.insert(id.clone(), Written { seq, hops, taken_by: Vec::new() });
-        }
+        self.forget_if_full();
+        self.written.insert(id.clone(), Written { seq, hops, taken_by: Vec::new() });
     }
 
     pub fn forget_if_full(&mut self) {
         if self.written.len() + self.commits.len() + self.rounds.len() >= KEPT {
-            *self = Self { is_wanted: true, ..Self::default() };
+            *self = Self::default();
         }
     }
 

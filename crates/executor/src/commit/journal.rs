@@ -10,15 +10,16 @@ use std::sync::Arc;
 use tidewell_model::event::{Event, Source};
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::Effect;
-use tidewell_model::trail::Needed;
 use tidewell_model::usage::Counts;
 use tidewell_model::version::{SIXTH, Version};
 use tidewell_model::wave::{Handled, Write};
 use tidewell_model::{DocId, HashSet, Json, Seq, mark};
 
 use super::causes::Causes;
+use crate::buffers::Trade;
 use crate::cache::{Cache, CellIx};
 use crate::footprint::{Footprint, Touched};
+use crate::rare::Rare;
 use crate::scheduler::job::Losses;
 use crate::size::{MIB, capacity_for};
 use crate::view::View;
@@ -49,7 +50,7 @@ pub struct Journal {
     effects: u64,
     effects_committed: u64,
     /// It guards its own state.
-    pub causes: Causes,
+    pub causes: Rare<Causes>,
     /// Replaces `OPEN_RUNS` after a wave that was too large, and grows back with each that it limits.
     fewer_runs: Option<usize>,
 }
@@ -60,12 +61,18 @@ impl Journal {
     }
 
     pub fn table_bytes(&self) -> usize {
-        (self.sent.capacity() + self.open.capacity()) * size_of::<Run>() + self.causes.bytes()
+        (self.sent.capacity() + self.open.capacity()) * size_of::<Run>()
+            + self.causes.used().map_or(0, Causes::bytes)
+    }
+
+    pub fn trade(&mut self, spare: &mut Self, trade: Trade) {
+        trade.make(&mut self.sent, &mut spare.sent);
+        trade.make(&mut self.open, &mut spare.open);
     }
 
     pub fn shrink(&mut self, has_no_work: bool) {
         if has_no_work && self.is_empty() {
-            self.causes = Causes::default();
+            self.causes = Rare::default();
         }
         self.sent.shrink_to(capacity_for(self.sent.len()));
         self.open.shrink_to(capacity_for(self.open.len()));
@@ -81,9 +88,7 @@ impl Journal {
 
     pub fn send(&mut self) {
         std::mem::swap(&mut self.sent, &mut self.open);
-        [&self.sent, &self.open]
-            .into_iter()
-            .for_each(|runs| Needed::BySpace.note_parts(runs, size_of::<Run>()));
+
         self.sent_bytes = std::mem::take(&mut self.open_bytes);
     }
 
@@ -127,7 +132,7 @@ impl Journal {
         hops: Hops,
     ) -> Option<DocId> {
         view.cache[ix].writers += 1;
-        self.causes.on_run_write(&view.cache[ix].id, hops);
+        self.causes.if_used(|causes| causes.on_run_write(&view.cache[ix].id, hops));
         // An equal value disturbs no one, but is kept: the run that it equals may be withdrawn.
         view.show(ix, Some(value))
     }
@@ -179,7 +184,7 @@ impl Journal {
     /// Moves the writes of the wave in flight into the cache, which leaves the view as it is.
     pub fn commit_runs(&mut self, view: &mut View, seq: Seq) {
         self.sent_bytes = 0;
-        self.causes.on_commit(seq);
+        self.causes.if_used(|causes| causes.on_commit(seq));
         if let Some(runs) = self.fewer_runs.filter(|runs| self.sent.len() >= *runs) {
             self.fewer_runs = Some(runs + runs / 8 + 1).filter(|&runs| runs < OPEN_RUNS);
         }
@@ -192,7 +197,7 @@ impl Journal {
                 view.cache[ix].writers -= 1;
                 if view.cache[ix].writers == 0 {
                     view.cache.set_pending(ix, None);
-                    self.causes.on_write_committed(&view.cache[ix].id, seq);
+                    self.causes.if_used(|causes| causes.on_write_committed(&view.cache[ix].id, seq));
                 }
             }
         }
@@ -220,7 +225,7 @@ impl Journal {
             self.effects -= run.handled.effects.len() as u64;
             for (ix, _) in &run.writes {
                 view.cache[*ix].writers -= 1;
-                self.causes.on_write_withdrawn(&view.cache[*ix].id);
+                self.causes.if_used(|causes| causes.on_write_withdrawn(&view.cache[*ix].id));
                 uncovered.insert(*ix, None);
             }
         }

@@ -3,7 +3,7 @@
 //! The `journal` holds them until `waves` has taken them there. `oversize` makes the next wave smaller than one that did not fit,
 //! `causes` counts a run's hops, and `quota` fails a run that the space has no room for, or with `no_disk` puts it off.
 
-mod causes;
+pub mod causes;
 pub mod journal;
 mod no_disk;
 mod oversize;

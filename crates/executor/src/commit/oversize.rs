@@ -6,6 +6,8 @@
 use tidewell_model::Seq;
 use tidewell_model::wave::{DerivedUpdate, Verdict, Wave};
 
+use crate::rare::has_a_blank;
+
 #[derive(Default)]
 pub struct Oversize {
     /// How many derived values a wave may change. It grows back with each commit.
@@ -17,6 +19,8 @@ pub struct Oversize {
     /// The last deploy that may have made a value too large.
     outgrown_at: Seq,
 }
+
+has_a_blank!(Oversize);
 
 impl Oversize {
     pub fn on_committed(&mut self) {

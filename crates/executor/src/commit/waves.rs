@@ -12,6 +12,7 @@ use tidewell_model::wave::{Verdict, Wave, WaveFate};
 
 use super::oversize::Oversize;
 use crate::cache::{CellIx, Ledger};
+use crate::rare::Rare;
 use crate::size::{KIB, Size};
 
 /// Change rows that dirtied nothing wait this long, or until there are this many bytes of them, for a
@@ -45,7 +46,7 @@ pub struct Waves {
     /// let in may be refused, so a wave asks again at this time.
     must_catch_up: Option<Millis>,
     /// It guards its own state.
-    pub oversize: Oversize,
+    pub oversize: Rare<Oversize>,
 }
 
 impl Waves {
@@ -105,7 +106,7 @@ impl Waves {
 
     /// If the last wave had too many, how many runs the next may have.
     pub fn most_runs(&self) -> Option<usize> {
-        self.oversize.most_runs_after(self.last_number)
+        self.oversize.used()?.most_runs_after(self.last_number)
     }
 
     pub fn next_number(&self) -> u64 {
@@ -136,7 +137,7 @@ impl Waves {
     }
 
     pub fn on_committed(&mut self, wave: &Wave) {
-        self.oversize.on_committed();
+        self.oversize.if_used(Oversize::on_committed);
         self.must_catch_up.take_if(|_| wave.followed_are_current || wave.asks_to_write);
         self.must_catch_up.inspect(|&at| self.send_no_later_than(at));
     }

@@ -28,6 +28,7 @@ use tidewell_model::{Millis, Seq, backoff, mark};
 
 use crate::cache::JobId;
 use crate::context::{Context, Purpose};
+use crate::rare::has_a_blank;
 use crate::scheduler::Scheduler;
 use crate::scheduler::job::{LOSSES_ALLOWED, Losses, Wait};
 use crate::scheduler::shields::MAX_SHIELD;
@@ -86,6 +87,8 @@ pub struct Contention {
     confined: Forbearance,
     slow_values: SlowValues,
 }
+
+has_a_blank!(Contention);
 
 impl Contention {
     pub fn wants_or_holds_turn(&self) -> bool {

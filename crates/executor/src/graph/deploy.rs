@@ -21,7 +21,7 @@ impl Deriver<'_> {
         for job in self.scheduler.jobs_where(|job| job.attempt.programs.iter().any(|p| names.contains(p))) {
             self.scheduler.lose(self.view, job, Cause::Client);
         }
-        self.watches.drop_results_of(self.view, &names);
+        self.watches.if_used(|watches| watches.drop_results_of(self.view, &names));
         self.retry_large_values();
         for (name, new) in programs {
             let old = self.view.install(name.clone(), new);

@@ -83,7 +83,7 @@ impl Graph {
             && cell.pending() == cell.stored()
         {
             cell.ledger.value_changed = false;
-            self.newborn.forget(&cell.id);
+            self.newborn.if_used(|it| it.forget(&cell.id));
             view.cache.set_pending(ix, None);
         }
     }
@@ -170,11 +170,11 @@ impl Graph {
         undo: &[(CellIx, Ledger)],
         seq: Seq,
     ) {
-        self.builds.commit(&mut view.cache, &updates[undo.len()..], seq);
+        self.builds.if_used(|it| it.commit(&mut view.cache, &updates[undo.len()..], seq));
         for (update, &(ix, _)) in updates.iter().zip(undo) {
             let value = match update {
                 DerivedUpdate::Set { id, value: Some(value), .. } => {
-                    self.newborn.forget(id);
+                    self.newborn.if_used(|it| it.forget(id));
                     Some(value.clone())
                 }
                 DerivedUpdate::Remove { id } => {
@@ -200,7 +200,7 @@ impl Graph {
         undo: Vec<(CellIx, Ledger)>,
         Wave { derived, derived_logs: logs, .. }: &Wave,
     ) {
-        let bytes = self.builds.put_back(&derived[undo.len()..]);
+        let bytes = self.builds.used_mut().map_or(0, |it| it.put_back(&derived[undo.len()..]));
         self.rows.bytes += bytes;
         self.unsent_bytes += bytes;
         for (ix, before) in undo {
@@ -260,7 +260,7 @@ impl Graph {
                 part.undo.push((ix, before));
             }
         }
-        part.updates.append(&mut self.builds.take_rows(&view.cache));
+        self.builds.if_used(|it| part.updates.append(&mut it.take_rows(&view.cache)));
         part.stale_count = if part.lacks_marks { ALL_STALE } else { part.stale_count + self.dirty_count };
         part.followed_are_current = part.stale_count == 0 || self.followed_are_current(view);
         let was_all_stale = std::mem::replace(&mut self.is_said_all_stale, part.stale_count == ALL_STALE);
@@ -346,7 +346,8 @@ impl Graph {
         }
         let node = (before.inputs_changed || mark_changed).then(|| view.sent_node(ix, stale, part));
         part.bytes += id.size() + value.size();
-        let is_initial = value.is_some() && self.newborn.vouches_for(ix, &view.cache);
+        let is_initial =
+            value.is_some() && self.newborn.used().is_some_and(|it| it.vouches_for(ix, &view.cache));
         Some(DerivedUpdate::Set { id, value, node, hops: before.hops.unwrap_or_default(), is_initial })
     }
 }

@@ -34,7 +34,7 @@ impl Deriver<'_> {
     }
 
     fn disturb_sorted(&mut self, ids: &[DocId], cause: Cause) {
-        ids.iter().for_each(|id| self.watches.on_change(self.view, id));
+        self.watches.if_used(|watches| ids.iter().for_each(|id| watches.on_change(self.view, id)));
         let readers: VecDeque<_> =
             self.view.cache.readers_of_all(ids).map(|reader| (reader, Status::Dirty)).collect();
         for &(reader, _) in &readers {

@@ -23,13 +23,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, LazyLock};
 
 use tidewell_model::hops::Hops;
-use tidewell_model::trail::Needed;
 use tidewell_model::wave::{DerivedValue, GraphNode, Input};
 use tidewell_model::{DocId, EventError, EventErrorCode, Millis, limits};
 
+use crate::buffers::Trade;
 use crate::cache::{CellIx, Edge, Node, Reader, Status, StoredNode};
 use crate::context::Context;
 use crate::index::FIRST_BATCH;
+use crate::rare::Rare;
 use crate::scheduler::Scheduler;
 use crate::size::Size;
 use crate::view::View;
@@ -65,14 +66,14 @@ pub struct Graph {
     /// The last wave has said that any value may be stale.
     is_said_all_stale: bool,
     rows: UnsentRows,
-    builds: Builds,
-    lagging: Lagging,
+    builds: Rare<Builds>,
+    lagging: Rare<Lagging>,
     stuck: BTreeSet<CellIx>,
     stuck_retries: u32,
     retry_at: Option<Millis>,
     stop: Option<no_room::Stop>,
     followers: followers::Followers,
-    newborn: witness::Witness,
+    newborn: Rare<witness::Witness>,
 }
 
 /// The graph, with all that a change to it may reach: the cells, and the jobs and watches that have read them.
@@ -80,7 +81,7 @@ pub struct Deriver<'a> {
     pub graph: &'a mut Graph,
     pub view: &'a mut View,
     pub scheduler: &'a mut Scheduler,
-    pub watches: &'a mut Watches,
+    pub watches: &'a mut Rare<Watches>,
 }
 
 /// What several writers have changed counts its hops from the one that is nearest to a client.
@@ -118,7 +119,9 @@ impl Graph {
     }
 
     pub fn bytes(&self) -> usize {
-        self.members.len() * NODE_BYTES + self.newborn.bytes + self.builds.bytes()
+        self.members.len() * NODE_BYTES
+            + self.newborn.used().map_or(0, |it| it.bytes)
+            + self.builds.used().map_or(0, Builds::bytes)
     }
 
     /// Whether the waves so far leave every index right for the view.
@@ -126,10 +129,8 @@ impl Graph {
         self.dirty_indexes == 0 && self.rows.bytes == 0
     }
 
-    pub fn leave_trail(&self) {
-        Needed::BySpace.note_parts(&self.outdated, 16);
-
-        Needed::BySpace.note_parts(&self.unsent, 16);
+    pub fn trade(&mut self, spare: &mut Self, trade: Trade) {
+        trade.make(&mut self.outdated, &mut spare.outdated);
     }
 
     pub fn has_outdated(&self) -> bool {

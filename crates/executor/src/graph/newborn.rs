@@ -14,7 +14,7 @@ use crate::view::View;
 impl Graph {
     /// A space that is opening cannot yet tell which values were there before.
     pub fn watch_newborn(&mut self, name: &Name, new: Option<&Program>, seq: Seq, is_opening: bool) {
-        self.newborn.on_deploy(name, seq);
+        self.newborn.if_used(|it| it.on_deploy(name, seq));
         for id in new.iter().flat_map(|new| new.manifest.own_followed_values(name)) {
             if is_opening || !self.members.contains_key(&id) {
                 self.newborn.values.entry(id).or_insert(seq);
@@ -23,7 +23,7 @@ impl Graph {
     }
 
     pub fn witness_write(&mut self, id: &DocId, deletes: bool, seq: Seq) {
-        self.newborn.on_write(id, deletes, seq);
+        self.newborn.if_used(|it| it.on_write(id, deletes, seq));
     }
 
     /// The first values that the store must check, but cannot yet: it lacks their inputs, or those of one that they rest on.

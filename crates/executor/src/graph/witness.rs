@@ -10,6 +10,7 @@ use tidewell_model::{DocId, Name, Seq};
 use crate::cache::span::Span;
 use crate::cache::{Cache, Cell, CellIx};
 use crate::footprint::Footprint;
+use crate::rare::has_a_blank;
 use crate::size::{MIB, Size};
 
 const RECORD_BYTES: usize = 4 * MIB;
@@ -25,6 +26,8 @@ pub struct Witness {
     /// What it held when the store began to take notes.
     unnoted_bytes: Option<usize>,
 }
+
+has_a_blank!(Witness);
 
 #[derive(Default)]
 struct Witnessed {

@@ -25,6 +25,7 @@ use crate::context::Context;
 use crate::footprint::{Footprint, Touched};
 use crate::gate::{Gate, Output};
 use crate::graph::Graph;
+use crate::rare::has_a_blank;
 use crate::scheduler::Scheduler;
 use crate::scheduler::host::{Lacks, RunHost};
 use crate::scheduler::job::{Losses, Task, Wait};
@@ -63,6 +64,8 @@ pub struct Reads {
     parked: Vec<JobId>,
     riding: Vec<Riding>,
 }
+
+has_a_blank!(Reads);
 
 /// The reads, with what an answer is taken from and what it passes on its way out.
 pub struct Answerer<'a> {

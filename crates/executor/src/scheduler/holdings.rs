@@ -87,9 +87,9 @@ impl Scheduler {
             return;
         }
         self.set_aside.next_look = cx.now + LOOKS_EVERY;
-        let stalled = self.jobs.iter().filter(|(id, job)| {
+        let stalled = self.jobs_where(|job| {
             let may_stall = match job.wait {
-                Wait::Loads { .. } | Wait::Job(_) => job.owner(**id) == **id,
+                Wait::Loads { .. } | Wait::Job(_) => !matches!(job.task, Task::Private { .. }),
                 // It must not keep the line of readers waiting for as long as its space stands still.
                 Wait::Nothing | Wait::Wave => job.holding.place.is_some(),
                 Wait::Rest(_) => false,
@@ -97,7 +97,7 @@ impl Scheduler {
             let patience = FIRST_PATIENCE << job.holding.times_stalled.min(16);
             may_stall && !job.holding.is_stalled && cx.now >= job.holding.moved_at + patience
         });
-        for id in Vec::from_iter(stalled.map(|(id, _)| *id)) {
+        for id in stalled {
             self.set_aside_as_stalled(view, id, None);
         }
     }
@@ -148,7 +148,7 @@ impl Scheduler {
     }
 
     fn stop_counting(&mut self, id: JobId) {
-        self.unasked.remove(&id);
+        self.unasked -= usize::from(std::mem::take(&mut self[id].is_unasked));
         if matches!(self[id].task, Task::Handle(_)) {
             self.set_aside.handlers.insert(id);
         }

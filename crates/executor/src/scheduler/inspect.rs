@@ -29,13 +29,14 @@ impl Scheduler {
     }
 
     pub fn waits(&self, view: &View) -> Waits {
-        let programs = self.jobs.values().filter_map(|job| match &job.task {
-            Task::Handle(event) if matches!(job.wait, Wait::Rest(_)) && job.lacks_disk => {
-                Some((event.program.clone(), "room on a store's disk".into()))
-            }
-            Task::Handle(event) => Some((event.program.clone(), self.describe_wait(view, job)?)),
-            _ => None,
-        });
+        let programs =
+            self.jobs_where(|_| true).into_iter().map(|id| &self[id]).filter_map(|job| match &job.task {
+                Task::Handle(event) if matches!(job.wait, Wait::Rest(_)) && job.lacks_disk => {
+                    Some((event.program.clone(), "room on a store's disk".into()))
+                }
+                Task::Handle(event) => Some((event.program.clone(), self.describe_wait(view, job)?)),
+                _ => None,
+            });
         let load = |want| format!("the load of {}", view.describe_load(want));
         let unfetched = view.loader.failing().filter_map(|want| match want {
             Want::Events { program, .. } => Some((program.clone(), load(want))),

@@ -69,7 +69,9 @@ pub struct Job {
     pub waiters: Vec<Waiter>,
     /// An event or a query depends on it.
     pub demanded: bool,
-    /// The first of those, or else itself.
+    /// It was started for a derived value that nobody waited for, and has not been set aside.
+    pub is_unasked: bool,
+    /// The first of those who depend on it, or else itself.
     pub patron: Patron,
     pub wanted_by: WantedBy,
     pub attempt: Attempt,
@@ -193,6 +195,7 @@ impl Job {
             held_spans: HeldSpans::default(),
             holding: Holding::default(),
             has_waited: false,
+            is_unasked: false,
             quick_loads: QUICK_LOADS,
             lone_misses: 0,
             last_miss: None,

@@ -13,8 +13,6 @@ use crate::view::View;
 impl Scheduler {
     /// Makes a job, last in its ready queue or, if another job waits for it, first.
     pub fn spawn(&mut self, task: Task, losses: Losses, first: bool) -> JobId {
-        self.last_job.0 += 1;
-        let id = self.last_job;
         let party = match &task {
             Task::Handle(event) => Party::of(&event.program),
             Task::Private { owner, .. } => self[*owner].party,
@@ -22,7 +20,7 @@ impl Scheduler {
             // Only the view can tell.
             Task::Derive(_) => Party::default(),
         };
-        self.jobs.insert(id, Box::new(Job::new(id, task, party, losses)));
+        let id = JobId(self.jobs.add(|id| Box::new(Job::new(JobId(id), task, party, losses))));
         self.line_up(id, first);
         id
     }
@@ -52,7 +50,7 @@ impl Scheduler {
 
     /// The waiter's job, if it still waits for what it did.
     pub fn claim(&mut self, waiter: Waiter) -> Option<&mut Job> {
-        self.jobs.get_mut(&waiter.job).map(Box::as_mut).filter(|job| job.ticket == waiter.ticket)
+        self.get_mut(waiter.job).filter(|job| job.ticket == waiter.ticket)
     }
 
     /// Keeps a cell until the job ends.
@@ -107,7 +105,7 @@ impl Scheduler {
     /// Ends a job's wait, whatever it was for. Unless it is to be first, it goes before younger jobs, so
     /// that in a burst a few finish while their documents are still in the processor's caches.
     pub fn wake(&mut self, id: JobId, first: bool) {
-        let job = self.jobs.get_mut(&id).expect("the job has not ended");
+        let job = self.jobs.get_mut(id.0).expect("the job has not ended");
         self.resting.forget(id, &job.wait);
         if std::mem::replace(&mut job.wait, Wait::Nothing) != Wait::Nothing {
             job.ticket += 1;
@@ -136,7 +134,7 @@ impl Scheduler {
 
     /// Throws a job's attempt away.
     pub fn spoil(&mut self, view: &mut View, id: JobId) {
-        let job = self.jobs.get_mut(&id).expect("the job has not ended");
+        let job = self.jobs.get_mut(id.0).expect("the job has not ended");
         let attempt = std::mem::take(&mut job.attempt);
         self.dropped_runs.extend(job.paused.take());
         self.preempted.retain(|other| *other != id);
@@ -179,7 +177,7 @@ impl Scheduler {
     pub fn remove_job(&mut self, view: &mut View, id: JobId) -> Box<Job> {
         self.unshield(id);
         self.bequeath(view, id);
-        let mut job = self.jobs.remove(&id).expect("a job ends once");
+        let mut job = self.jobs.remove(id.0).expect("a job ends once");
         self.resting.forget(id, &job.wait);
         self.dropped_runs.extend(job.paused.take());
         self.preempted.retain(|other| *other != id);
@@ -188,16 +186,16 @@ impl Scheduler {
         self.end_private_jobs(view, job.attempt.overlay.take());
         match job.task {
             Task::Derive(ix) => {
-                self.unasked.remove(&id);
+                self.unasked -= usize::from(job.is_unasked);
                 view.cache.node(ix).into_iter().for_each(|node| node.job = None);
             }
             Task::Private { owner, cell } => {
-                let overlay = self.jobs.get_mut(&owner).and_then(|owner| owner.attempt.overlay.as_mut());
+                let overlay = self.jobs.get_mut(owner.0).and_then(|owner| owner.attempt.overlay.as_mut());
                 overlay.map(|overlay| overlay.jobs.remove(&cell));
             }
             Task::Handle(_) => {
                 self.set_aside.handlers.remove(&id);
-                self.long.forget(id);
+                self.long.if_used(|long| long.forget(id));
             }
             Task::Answer(_) => {}
         }

@@ -15,6 +15,7 @@ use super::Scheduler;
 use super::job::{Job, Task};
 use super::slice::{LONG_RUN_SLICES, SLICE};
 use crate::cache::JobId;
+use crate::rare::has_a_blank;
 use crate::view::View;
 
 /// Each keeps a sandbox's memory. Any further one starts again when its turn comes.
@@ -43,6 +44,8 @@ pub struct LongRuns {
     penalties: BTreeMap<Name, Millis>,
 }
 
+has_a_blank!(LongRuns);
+
 impl LongRuns {
     pub fn is_due(&self) -> bool {
         !self.ready.is_empty() && self.owed.is_zero()
@@ -70,7 +73,7 @@ impl LongRuns {
 impl Scheduler {
     /// Whether the job is such a handler, or an evaluation over its writes.
     pub fn runs_long(&self, id: JobId) -> bool {
-        !self.long.handlers.is_empty() && self.long.handlers.contains(&self[id].owner(id))
+        self.long.used().is_some_and(|long| long.handlers.contains(&self[id].owner(id)))
     }
 
     /// The line of a job that is not a watched query's.
@@ -89,6 +92,7 @@ impl Scheduler {
     /// Of the long runs that need a place to start, only the oldest handler's may take one.
     pub fn next_for_place(&self) -> Option<JobId> {
         self.long
+            .used()?
             .ready
             .iter()
             .copied()
@@ -98,7 +102,7 @@ impl Scheduler {
 
     /// Those that have lost may have done so to each other, so they start again one at a time, the oldest first.
     pub(super) fn pop_long_run(&mut self) -> Option<JobId> {
-        self.long.ready.retain(|id| self.jobs.contains_key(id));
+        self.long.ready.retain(|id| self.jobs.get(id.0).is_some());
         let must_start =
             |id: JobId| matches!(&self[id], Job { task: Task::Handle(_), spoiled: true, shield: None, .. });
         let has_lost = |id: JobId| self[self[id].owner(id)].losses.count > 0;
@@ -142,7 +146,7 @@ impl Scheduler {
         if !self.runs_long(id) {
             return;
         }
-        let job = &self.jobs[&id];
+        let job = self.jobs.get(id.0).expect("the job has not ended");
         let (Task::Handle(event), Some(since)) = (&job.task, job.shield.and(job.shielded_since)) else {
             return;
         };
@@ -158,7 +162,7 @@ impl Scheduler {
 
     /// For a program that has been deployed or removed.
     pub fn pardon(&mut self, program: &Name) {
-        self.long.penalties.remove(program);
+        self.long.if_used(|long| _ = long.penalties.remove(program));
     }
 
     /// For a job that is taking its step, and whose handler, if it has one, needs more time.
@@ -170,7 +174,7 @@ impl Scheduler {
         if is_long && job.is_writer() && self.long.handlers.insert(owner) {
             mark!("a long handler lets others pass");
             let Scheduler { jobs, ready_writers, long, .. } = self;
-            let is_its = |other: &JobId| jobs.get(other).is_some_and(|job| job.owner(*other) == owner);
+            let is_its = |other: &JobId| jobs.get(other.0).is_some_and(|job| job.owner(*other) == owner);
             long.ready.extend(ready_writers.iter().copied().filter(is_its));
             ready_writers.retain(|other| !is_its(other));
             if owner == id && self.long.ready.len() >= AT_ONCE {

@@ -27,30 +27,31 @@ mod spare;
 mod stale;
 mod wait;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::{Index, IndexMut};
 
 use tidewell_model::Millis;
-use tidewell_model::trail::Needed;
 
+use crate::buffers::Trade;
 use crate::cache::JobId;
 use crate::context::Context;
 use crate::engine::RunKey;
+use crate::rare::Rare;
 use crate::stats::Stats;
+use crate::table::Table;
 use job::Job;
 
 #[derive(Default)]
 pub struct Scheduler {
     /// It guards its own state, and the feed fills it.
     pub queue: queue::Queue,
-    jobs: BTreeMap<JobId, Box<Job>>,
-    last_job: JobId,
+    jobs: Table<Job>,
     /// Ready jobs that may write, and those that only read, which go first.
     ready_writers: VecDeque<JobId>,
     ready_readers: VecDeque<JobId>,
     lead: lead::Lead,
-    long: long::LongRuns,
-    reruns: reruns::Reruns,
+    long: Rare<long::LongRuns>,
+    reruns: Rare<reruns::Reruns>,
     /// Those of them whose runs used up a time slice.
     preempted: VecDeque<JobId>,
     resting: resting::Resting,
@@ -60,12 +61,12 @@ pub struct Scheduler {
     shields: BTreeSet<(Millis, JobId)>,
     /// The job that only reads for which the space's turn waits.
     pub favourite: Option<JobId>,
-    /// The derived values' jobs that were started though nobody waited for them.
-    unasked: BTreeSet<JobId>,
+    /// How many jobs count as unasked.
+    unasked: usize,
     /// Those that the space has taken on and not answered, with a job or without.
     pub client_reads: usize,
     no_neighbours_until: Millis,
-    portion: spare::Portion,
+    portion: Rare<spare::Portion>,
     /// About the greatest age of the events that it has lately started.
     arrears: Millis,
     dropped_runs: Vec<RunKey>,
@@ -78,32 +79,40 @@ pub struct Scheduler {
 impl Index<JobId> for Scheduler {
     type Output = Job;
 
+    #[inline]
     fn index(&self, id: JobId) -> &Job {
-        &self.jobs[&id]
+        self.get(id).expect("the job has not ended")
     }
 }
 
 impl IndexMut<JobId> for Scheduler {
+    #[inline]
     fn index_mut(&mut self, id: JobId) -> &mut Job {
         self.get_mut(id).expect("the job has not ended")
     }
 }
 
 impl Scheduler {
-    pub fn jobs(&self) -> impl ExactSizeIterator<Item = &Job> {
-        self.jobs.values().map(Box::as_ref)
+    pub fn jobs(&self) -> impl Iterator<Item = &Job> {
+        self.jobs.iter().map(|(_, job)| job)
     }
 
+    pub fn job_count(&self) -> usize {
+        self.jobs.len()
+    }
+
+    #[inline]
     pub fn get(&self, id: JobId) -> Option<&Job> {
-        self.jobs.get(&id).map(Box::as_ref)
+        self.jobs.get(id.0)
     }
 
+    #[inline]
     pub fn get_mut(&mut self, id: JobId) -> Option<&mut Job> {
-        self.jobs.get_mut(&id).map(Box::as_mut)
+        self.jobs.get_mut(id.0)
     }
 
     pub fn last_job(&self) -> JobId {
-        self.last_job
+        JobId(self.jobs.last_id())
     }
 
     pub fn ready_writers(&self) -> usize {
@@ -130,11 +139,11 @@ impl Scheduler {
         self.queue.bytes() + self.queue.table_bytes() + self.jobs.len() * size_of::<Job>()
     }
 
-    pub fn leave_trail(&self) {
-        Needed::BySpace.note_parts(&self.jobs, 192);
-        Needed::BySpace.note_parts(&self.unasked, 104);
-        Needed::BySpace.note_parts(&self.ready_writers, 32);
-        Needed::BySpace.note_parts(&self.ready_readers, 32);
+    pub fn trade(&mut self, spare: &mut Self, trade: Trade) {
+        self.jobs.trade(&mut spare.jobs, trade);
+        self.queue.trade(&mut spare.queue, trade);
+        trade.make(&mut self.ready_writers, &mut spare.ready_writers);
+        trade.make(&mut self.ready_readers, &mut spare.ready_readers);
     }
 
     pub fn count_withdrawn(&mut self, runs: u64) {
@@ -155,8 +164,11 @@ impl Scheduler {
         self.dropped_runs.drain(..)
     }
 
+    /// The oldest first.
     pub fn jobs_where(&self, test: impl Fn(&Job) -> bool) -> Vec<JobId> {
-        self.jobs.iter().filter(|(_, job)| test(job)).map(|(id, _)| *id).collect()
+        let mut ids = Vec::from_iter(self.jobs.iter().filter(|(_, job)| test(job)).map(|(id, _)| JobId(id)));
+        ids.sort_unstable();
+        ids
     }
 
     /// Moves what it has counted into the thread's totals.
@@ -166,10 +178,10 @@ impl Scheduler {
     }
 
     pub fn count_as_unasked(&mut self, id: JobId) {
-        self.unasked.insert(id);
+        self.unasked += usize::from(!std::mem::replace(&mut self[id].is_unasked, true));
     }
 
     pub fn may_add_unasked(&self, cx: &Context) -> bool {
-        cx.may_add_a_job(self.unasked.len())
+        cx.may_add_a_job(self.unasked)
     }
 }

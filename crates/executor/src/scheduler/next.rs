@@ -28,14 +28,14 @@ impl Scheduler {
         let step_took = took;
         match std::mem::take(&mut self.pace.is_long_run) {
             true => self.long.charge(took),
-            false => self.long.credit(took),
+            false => self.long.if_used(|long| long.credit(took)),
         }
         let (spent, took) = if std::mem::take(&mut self.pace.is_rerunning) {
             let took = took.max(SHORT_RUN);
             self.reruns.charge(took, now);
             (&mut self.pace.spent_on_reruns, took)
         } else {
-            self.reruns.credit(took);
+            self.reruns.if_used(|reruns| reruns.credit(took));
             self.effort.micros = self.effort.micros.saturating_add(took.as_micros() as u32);
             (&mut self.pace.spent, took)
         };
@@ -44,7 +44,7 @@ impl Scheduler {
         }
         self.lead.pass_when_due(
             &mut self.ready_readers,
-            |id| self.jobs.get(id).map(|job| job.party),
+            |id| self.jobs.get(id.0).map(|job| job.party),
             step_took,
         );
     }
@@ -58,7 +58,7 @@ impl Scheduler {
     pub fn has_long_run(&self) -> bool {
         let has_short_work =
             self.queue.has_startable() || !self.ready_writers.is_empty() || self.pace.closing_since.is_some();
-        if self.long.is_due() || !(self.long.ready.is_empty() || has_short_work) {
+        if self.is_long_run_due() || self.has_ready_long_run() && !has_short_work {
             return true;
         }
         let is_long = |&id| {
@@ -86,7 +86,7 @@ impl Scheduler {
     fn start_handler(&mut self, view: &mut View, cx: &mut Context, next: Option<Next>, losses: Losses) {
         match next {
             Some(Next::Run(event, waited)) => {
-                if !self.portion.is_in_use {
+                if !self.is_yielding() {
                     cx.waits.record(waited);
                     self.effort.waited = self.effort.waited.max(waited);
                 }
@@ -112,7 +112,7 @@ impl Scheduler {
     pub fn begin_closing(&mut self, now: Millis) {
         let pace = &mut self.pace;
         (pace.closing_since, pace.closes_after, pace.spent) =
-            (Some(now), Some(self.last_job), Duration::ZERO);
+            (Some(now), Some(JobId(self.jobs.last_id())), Duration::ZERO);
     }
 
     /// The preempted runs that are not of long handlers.
@@ -144,11 +144,11 @@ impl Scheduler {
     }
 
     pub fn is_long_run_due(&self) -> bool {
-        self.long.is_due()
+        self.long.used().is_some_and(|long| long.is_due())
     }
 
     pub fn has_ready_long_run(&self) -> bool {
-        !self.long.ready.is_empty()
+        self.long.used().is_some_and(|long| !long.ready.is_empty())
     }
 
     /// While handlers must wait, only those go on that hold a sandbox.

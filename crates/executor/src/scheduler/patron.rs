@@ -51,11 +51,11 @@ impl Scheduler {
     /// Makes a job, and all that it waits for, work for the patron, unless they do for an earlier one.
     pub fn demand(&mut self, view: &mut View, mut id: JobId, patron: Patron) {
         while let Some(job) = self.get(id) {
-            let is_earlier = job.patron < patron && self.jobs.contains_key(&job.patron.job);
+            let is_earlier = job.patron < patron && self.get(job.patron.job).is_some();
             if job.demanded && (job.patron == patron || is_earlier) {
                 return;
             }
-            let job = self.jobs.get_mut(&id).expect("the job has not ended");
+            let job = self.jobs.get_mut(id.0).expect("the job has not ended");
             (job.demanded, job.patron) = (true, patron);
             match &job.wait {
                 Wait::Job(next) => id = *next,

@@ -11,9 +11,9 @@ use std::time::Duration;
 use tidewell_model::backlog::ahead;
 use tidewell_model::event::Event;
 use tidewell_model::load::Page;
-use tidewell_model::trail::Needed;
 use tidewell_model::{HashMap, Millis, Name, Seq, mark};
 
+use crate::buffers::Trade;
 use crate::cache::JobId;
 use crate::context::Context;
 use crate::loader::Want;
@@ -116,6 +116,11 @@ impl Queue {
     /// The capacity of a hash map depends on its seed, so that of the queue beside it stands in.
     pub fn table_bytes(&self) -> usize {
         self.rotation.capacity().max(self.lines.len()) * size_of::<(Name, Name, ProgramLine)>()
+    }
+
+    pub fn trade(&mut self, spare: &mut Self, trade: Trade) {
+        trade.make(&mut self.lines, &mut spare.lines);
+        trade.make(&mut self.rotation, &mut spare.rotation);
     }
 
     pub fn shrink(&mut self) {
@@ -286,8 +291,6 @@ impl Queue {
     }
 
     pub(super) fn on_started(&mut self, program: &Name, job: JobId) {
-        Needed::BySpace.note_small_table(&self.lines);
-        Needed::BySpace.note_parts(&self.rotation, 96);
         self.lines.get_mut(program).expect("the event came from its line").job = Some(job);
         self.busy += 1;
     }

@@ -14,6 +14,7 @@ use super::Scheduler;
 use super::job::LOSSES_ALLOWED;
 use super::slice::SLICE;
 use crate::cache::{Edge, JobId, Status};
+use crate::rare::has_a_blank;
 use crate::view::View;
 
 /// Other jobs get so many times as long.
@@ -41,6 +42,8 @@ pub struct Reruns {
     next_favour_at: Millis,
 }
 
+has_a_blank!(Reruns);
+
 impl Reruns {
     /// A long time in which they were alone is not held against them.
     pub fn charge(&mut self, took: Duration, now: Millis) {
@@ -56,12 +59,12 @@ impl Reruns {
 
 impl Scheduler {
     pub fn next_rerun_at(&self) -> Option<Millis> {
-        (!self.reruns.line.is_empty())
+        (self.ready_reruns() > 0)
             .then(|| self.reruns.used_until.saturating_sub(ADVANCE).as_millis() as Millis + 1)
     }
 
     pub fn ready_reruns(&self) -> usize {
-        self.reruns.line.len()
+        self.reruns.used().map_or(0, |reruns| reruns.line.len())
     }
 
     /// False if the job is not in their line.
@@ -70,8 +73,10 @@ impl Scheduler {
     }
 
     pub fn notice_end_of_favour(&mut self, now: Millis) {
-        let has_ended = |id: &JobId| self.jobs.get(id).is_none_or(|job| job.rerun_due().is_some());
-        if let Some((_, since)) = self.reruns.favoured.take_if(|(id, _)| has_ended(id)) {
+        let has_ended = |id: &JobId| self.jobs.get(id.0).is_none_or(|job| job.rerun_due().is_some());
+        if let Some((_, since)) =
+            self.reruns.used_mut().and_then(|it| it.favoured.take_if(|(id, _)| has_ended(id)))
+        {
             self.reruns.next_favour_at = now + LONGEST_PAUSE.min(PAUSES_PER_FAVOUR * (now - since));
         }
     }

@@ -12,6 +12,7 @@ use tidewell_model::{Millis, Name, Seq, mark};
 
 use super::Scheduler;
 use crate::context::Context;
+use crate::rare::has_a_blank;
 use crate::view::View;
 
 /// The queued events that make a backlog.
@@ -35,6 +36,8 @@ pub struct Portion {
     fewest_sends: Option<(usize, Millis)>,
 }
 
+has_a_blank!(Portion);
+
 /// Sends that are on their way may take a backlog past its limit, so they must be few beside that.
 fn largest_portion(cx: &Context) -> usize {
     cx.config.backlog_events as usize / 8
@@ -42,13 +45,15 @@ fn largest_portion(cx: &Context) -> usize {
 
 impl Scheduler {
     pub fn is_yielding(&self) -> bool {
-        self.portion.is_in_use
+        self.portion.used().is_some_and(|portion| portion.is_in_use)
     }
 
     pub fn charge_to_portion(&mut self, view: &mut View, cx: &Context, event: &Event, outputs: usize) {
-        let portion = &mut self.portion;
-        portion.is_in_use = self.queue.len() >= BACKLOG && (portion.is_in_use || event.hops.is_far());
-        if portion.is_in_use && event.hops.is_far() {
+        let is_in_use = self.queue.len() >= BACKLOG && (self.is_yielding() || event.hops.is_far());
+        self.portion.if_used(|portion| portion.is_in_use = is_in_use);
+        if is_in_use && event.hops.is_far() {
+            let portion = &mut *self.portion;
+            portion.is_in_use = true;
             portion.spent += 1 + outputs;
             if portion.spent
                 >= cx.portions.size().min(largest_portion(cx)) / cx.stats.yielding_spaces.max(1) as usize
@@ -60,7 +65,7 @@ impl Scheduler {
     }
 
     pub fn note_own_sends(&mut self, space: &Name, event: &Event, effects: &[Effect]) {
-        if self.portion.is_in_use || event.hops.is_far() {
+        if self.is_yielding() || event.hops.is_far() {
             let is_own =
                 |it: &&Effect| matches!(it, Effect::Send { target, delay_ms: 0, .. } if target == space);
             self.portion.own_sends += effects.iter().filter(is_own).count();
@@ -68,7 +73,7 @@ impl Scheduler {
     }
 
     pub fn note_arrival(&mut self, own_space: &Name, event: &Event) {
-        if self.portion.own_sends > 0
+        if self.portion.used().is_some_and(|portion| portion.own_sends > 0)
             && matches!(&event.source, Source::Effect { space, .. } if space == own_space)
         {
             self.portion.own_sends -= 1;
@@ -76,7 +81,9 @@ impl Scheduler {
     }
 
     pub fn renew_portion(&mut self, cx: &mut Context, committed: Seq) {
-        if let Some((_, asked_at)) = self.portion.awaited.take_if(|(seq, _)| *seq <= committed) {
+        if let Some((_, asked_at)) =
+            self.portion.used_mut().and_then(|it| it.awaited.take_if(|(seq, _)| *seq <= committed))
+        {
             let spent = std::mem::take(&mut self.portion.spent);
             if spent > 0 {
                 cx.portions.on_commit(asked_at, cx.now);
@@ -99,7 +106,11 @@ impl Scheduler {
     /// True if the portion is used up, and has just been handed in.
     pub fn begins_to_await_portion(&mut self, seq: Seq, is_journal_empty: bool, now: Millis) -> bool {
         // Other programs may keep the journal from ever being empty.
-        let is_handed_in = self.portion.spent_at.is_some_and(|spent_at| is_journal_empty || seq > spent_at);
+        let is_handed_in = self
+            .portion
+            .used()
+            .and_then(|it| it.spent_at)
+            .is_some_and(|spent_at| is_journal_empty || seq > spent_at);
         let begins = is_handed_in && self.portion.awaited.is_none();
         if begins {
             self.portion.awaited = Some((seq, now));

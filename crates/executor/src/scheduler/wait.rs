@@ -95,7 +95,7 @@ impl Scheduler {
         for id in behind.into_iter().filter(|id| *id != owner).chain([owner]) {
             let job = &mut self[id];
             job.slowest_load = job.slowest_load.max(took);
-            if let Task::Handle(event) = &self.jobs[&id].task {
+            if let Task::Handle(event) = &self.jobs.get(id.0).expect("the job has not ended").task {
                 self.queue.note_parked(&event.program, took);
             }
         }
@@ -146,7 +146,7 @@ impl Scheduler {
         id: JobId,
         hash: CodeHash,
     ) -> Option<Arc<Code>> {
-        let job = self.jobs.get_mut(&id).expect("the job has not ended");
+        let job = self.jobs.get_mut(id.0).expect("the job has not ended");
         let mut loads = Vec::from_iter(job.find_seed());
         job.code = job.code.take().filter(|code| code.hash == hash).or_else(|| cx.code(runner, &hash));
         if job.code.is_none() {

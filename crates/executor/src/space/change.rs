@@ -28,9 +28,9 @@ impl Space {
         let followed = self.view.newly_followed(&change.programs);
         let freed = self.view.newly_weighed(&change.programs);
         self.waves.note_change(&change, !(self.view.triggers().is_empty() && followed.is_empty()), cx.now);
-        self.contention.notice_lapsed_turn(change.seq);
+        self.contention.if_used(|it| it.notice_lapsed_turn(change.seq));
         self.withdraw_readers_of(cx, &change);
-        self.journal.causes.on_change(&change);
+        self.journal.causes.if_used(|causes| causes.on_change(&change));
         if change.skips_triggers || !followed.is_empty() {
             // What opens the barrier is an evaluation on this side of it.
             self.graph.retry_stuck_nodes(&mut self.view);
@@ -57,7 +57,7 @@ impl Space {
         }
         for (name, _) in &change.programs {
             self.scheduler.pardon(name);
-            self.contention.pardon_values_of(name);
+            self.contention.if_used(|it| it.pardon_values_of(name));
         }
         self.note_deploys(&change.programs, change.seq);
         self.deriver().deploy(change.programs);

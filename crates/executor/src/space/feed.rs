@@ -42,8 +42,9 @@ impl Space {
         for (batch, reply) in self.view.take_due_replies() {
             self.apply_loaded(cx, batch, reply);
         }
-        self.reads.admit_queries(&mut self.view, &mut self.scheduler, &mut self.watches);
-        self.view.call_off_repair_if_current();
+        self.reads
+            .if_used(|reads| reads.admit_queries(&mut self.view, &mut self.scheduler, &mut self.watches));
+        self.view.end_catching_up();
     }
 
     fn apply_feed(&mut self, cx: &mut Context, through: Seq, items: Vec<FeedItem>) {

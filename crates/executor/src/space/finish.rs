@@ -6,6 +6,7 @@ use tidewell_model::wave::Handled;
 
 use super::Space;
 use crate::cache::JobId;
+use crate::commit::causes::Causes;
 use crate::commit::journal::Run;
 use crate::context::Context;
 use crate::scheduler::job::Task;
@@ -43,14 +44,9 @@ impl Space {
                 if self.deriver().puts_value_off(id, &output.outcome) {
                     return;
                 }
-                self.contention.note_slow_value(
-                    &self.view,
-                    &self.scheduler,
-                    id,
-                    cell,
-                    &output.outcome,
-                    cx.now,
-                );
+                self.contention.if_used(|it| {
+                    it.note_slow_value(&self.view, &self.scheduler, id, cell, &output.outcome, cx.now)
+                });
                 let mut job = self.scheduler.remove_job(&mut self.view, id);
                 let mut inputs = std::mem::take(&mut job.attempt.reads);
                 let value = self.view.judge(cx, cell, output.outcome, &mut inputs);
@@ -107,7 +103,7 @@ impl Space {
         let footprint = job.attempt.take_footprint(&mut self.view.cache);
         let has_output =
             output.outcome.is_ok() && !(job.attempt.writes.is_empty() && output.effects.is_empty());
-        let nearer_cause = has_output
+        let nearer_cause = (has_output && Causes::may_be_nearer(&event))
             .then(|| {
                 self.journal.causes.nearer(
                     &event,

@@ -8,7 +8,9 @@ use tidewell_model::{ApiError, NodeId};
 use super::{Ending, Space};
 use crate::context::{Context, Purpose};
 use crate::errands::{DoneErrand, DoneWork};
+use crate::loader::Loader;
 use crate::scheduler::query::Query;
+use crate::watches::Watches;
 
 impl Space {
     pub fn on_query(&mut self, cx: &mut Context, query: Query) {
@@ -60,11 +62,12 @@ impl Space {
     }
 
     pub fn has_output(&self) -> bool {
-        self.view.loader.has_queued() || self.watches.has_pushes()
+        self.view.loader.used().is_some_and(Loader::has_queued)
+            || self.watches.used().is_some_and(Watches::has_pushes)
     }
 
     pub fn flush(&mut self, cx: &mut Context) {
         self.send_loads(cx);
-        self.watches.push_results(cx);
+        self.watches.if_used(|watches| watches.push_results(cx));
     }
 }

@@ -8,19 +8,17 @@ use crate::cache::span::SpanSet;
 use crate::commit::journal::Journal;
 use crate::commit::quota::Quota;
 use crate::commit::waves::Waves;
-use crate::contention::Contention;
 use crate::context::{Context, Purpose};
 use crate::engine::RunKey;
 use crate::gate::Gate;
 use crate::graph::Graph;
 use crate::ids::SpaceId;
 use crate::lease::Lease;
-use crate::reads::Reads;
+use crate::rare::Rare;
 use crate::scheduler::Scheduler;
 use crate::usage::Tally;
 use crate::view::View;
 use crate::view::opening::Start;
-use crate::watches::Watches;
 
 /// How long a space must have been idle to be given back early, when eviction has emptied its cache.
 pub(super) const IDLE_UNDER_PRESSURE: Millis = 1_000;
@@ -44,9 +42,9 @@ impl Space {
             journal: Journal::default(),
             waves: Waves::default(),
             quota: Quota::default(),
-            contention: Contention::default(),
-            reads: Reads::default(),
-            watches: Watches::default(),
+            contention: Rare::default(),
+            reads: Rare::default(),
+            watches: Rare::default(),
             gate: Gate::default(),
             tally: Tally::default(),
         };
@@ -75,7 +73,7 @@ impl Space {
         let finished = self.view.cache.evict(wanted, visits, &held);
         let nothing_to_free = finished && self.view.cache.bytes() == before;
         *visits = visits
-            .saturating_sub(self.scheduler.jobs().len() + if nothing_to_free { VISITS_IN_VAIN } else { 1 });
+            .saturating_sub(self.scheduler.job_count() + if nothing_to_free { VISITS_IN_VAIN } else { 1 });
         if nothing_to_free && cx.is_short_of_memory() && cx.now >= self.last_active + IDLE_UNDER_PRESSURE {
             self.release_if_idle(cx);
         }
@@ -95,7 +93,9 @@ impl Space {
     /// Ends the space, and gives its paused runs.
     pub fn close(mut self, cx: &mut Context) -> Vec<RunKey> {
         self.tally.report_usage(&self.view, cx);
-        self.answerer().refuse_queries(cx);
+        if self.reads.is_used() || self.watches.is_used() {
+            self.answerer().refuse_queries(cx);
+        }
         self.gate.close(cx);
         let mut runs = Vec::from_iter(self.take_dropped_runs());
         runs.extend(self.scheduler.jobs().filter_map(|job| job.paused));

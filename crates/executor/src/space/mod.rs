@@ -35,6 +35,7 @@ mod withdraw;
 use tidewell_model::backlog::Waits;
 use tidewell_model::{Epoch, Millis, Name};
 
+use crate::buffers::Trade;
 use crate::cache::JobId;
 use crate::commit::journal::Journal;
 use crate::commit::quota::Quota;
@@ -44,6 +45,7 @@ use crate::context::Context;
 use crate::engine::RunKey;
 use crate::gate::Gate;
 use crate::graph::{Deriver, Graph};
+use crate::rare::Rare;
 use crate::reads::{Answerer, Reads};
 use crate::scheduler::Scheduler;
 use crate::scheduler::host::RunHost;
@@ -80,6 +82,14 @@ impl Levels {
     }
 }
 
+/// Parts that hold nothing, and have the thread's buffers while no space does.
+#[derive(Default)]
+pub struct Spare {
+    scheduler: Scheduler,
+    journal: Journal,
+    graph: Graph,
+}
+
 pub struct Space {
     ending: Option<Ending>,
     last_active: Millis,
@@ -93,9 +103,9 @@ pub struct Space {
     journal: Journal,
     waves: Waves,
     quota: Quota,
-    contention: Contention,
-    reads: Reads,
-    watches: Watches,
+    contention: Rare<Contention>,
+    reads: Rare<Reads>,
+    watches: Rare<Watches>,
     gate: Gate,
     tally: Tally,
 }
@@ -120,9 +130,9 @@ impl Space {
             + self.journal.bytes()
             + self.journal.table_bytes();
         Levels {
-            watched_bytes: self.watches.watched_bytes(),
+            watched_bytes: self.watches.used().map_or(0, Watches::watched_bytes),
             bytes: size_of::<Self>() + parts + self.tally.bytes(),
-            loads: self.view.loader.in_flight,
+            loads: self.view.loader.used().map_or(0, |loader| loader.in_flight),
             parked: self.scheduler.queue.busy.saturating_sub(self.scheduler.ready_writers()),
             is_yielding: self.scheduler.is_yielding(),
         }
@@ -141,6 +151,14 @@ impl Space {
         self.gate.ask_if_committed(&self.view, cx, self.view.seq());
     }
 
+    /// Comes before and after each of the executor's calls that may give it work.
+    #[inline]
+    pub fn trade(&mut self, spare: &mut Spare, trade: Trade) {
+        self.scheduler.trade(&mut spare.scheduler, trade);
+        self.journal.trade(&mut spare.journal, trade);
+        self.graph.trade(&mut spare.graph, trade);
+    }
+
     pub fn view(&self) -> &View {
         &self.view
     }
@@ -151,6 +169,11 @@ impl Space {
 
     pub fn report_usage(&mut self, cx: &mut Context) {
         self.tally.report_usage(&self.view, cx);
+    }
+
+    /// Whether any job has lost so often that others give way to it, or ever had.
+    fn is_contended(&self) -> bool {
+        self.contention.is_used() || self.scheduler.first_shield().is_some()
     }
 
     fn deriver(&mut self) -> Deriver<'_> {

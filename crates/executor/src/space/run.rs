@@ -108,7 +108,9 @@ impl Space {
     }
 
     fn begin_attempt(&mut self, cx: &mut Context, id: JobId) {
-        self.contention.shield_if_starved(&self.view, &mut self.scheduler, id, cx.now);
+        if self.scheduler[id].losses.are_too_many() {
+            self.contention.shield_if_starved(&self.view, &mut self.scheduler, id, cx.now);
+        }
         let job = &mut self.scheduler[id];
         let Task::Derive(cell) = job.task else { return };
         let node = self.view.cache[cell].node.as_ref().expect("a node's job ends with it");

@@ -72,18 +72,22 @@ impl Space {
     }
 
     fn step<R: Runner>(&mut self, cx: &mut Context, engine: &mut Engine<R>) -> Progress {
-        self.contention.ask_for_turn_if_wanted(
-            &mut self.view,
-            &mut self.scheduler,
-            cx,
-            self.waves.in_flight(),
-        );
+        if self.is_contended() {
+            self.contention.ask_for_turn_if_wanted(
+                &mut self.view,
+                &mut self.scheduler,
+                cx,
+                self.waves.in_flight(),
+            );
+        }
         self.await_portion_if_spent(cx);
         self.scheduler.notice_end_of_favour(cx.now);
         self.start_due_topics(cx, &engine.runner);
         let was_closing = self.scheduler.pace.closing_since().is_some();
         let closing_for = self.update_phase(cx);
-        self.contention.put_favourite_first(&mut self.scheduler);
+        if self.is_contended() {
+            self.contention.put_favourite_first(&mut self.scheduler);
+        }
         if let Some(time) = closing_for {
             if (time >= MAX_CLOSING || self.keeps_others_waiting(cx) || self.keeps_commits_waiting())
                 && !self.must_use_turn()
@@ -128,8 +132,7 @@ impl Space {
         if closing_for.is_some() {
             let derives = self.graph.may_derive_now(&self.scheduler, cx)
                 && (self.derive_one(true) || self.derive_one(false));
-            let more_to_do = derives
-                || self.reads.wake_parked_queries(&self.view, &mut self.scheduler, &self.journal, true);
+            let more_to_do = derives || self.wake_parked_queries(true);
             return if more_to_do { Progress::Little } else { self.end_closing(cx, engine) };
         }
         if !self.can_run_handler(cx) {
@@ -178,6 +181,11 @@ impl Space {
         if !has_started && long_runs == 0 && (is_free || closing_begins) {
             self.derive_one(true);
         }
+    }
+
+    fn wake_parked_queries(&mut self, only_unsure: bool) -> bool {
+        let Self { reads, view, scheduler, journal, .. } = self;
+        reads.used_mut().is_some_and(|reads| reads.wake_parked_queries(view, scheduler, journal, only_unsure))
     }
 
     fn budget(&self) -> Duration {
@@ -232,7 +240,7 @@ impl Space {
             let has_handler = self.scheduler.has_short_handler(cx) || self.scheduler.is_long_run_due();
             if !(has_handler && self.handlers_may_run()) || self.scheduler.pace.is_batch_over(least, cx.now) {
                 self.scheduler.begin_closing(cx.now);
-                self.reads.wake_parked_queries(&self.view, &mut self.scheduler, &self.journal, false);
+                self.wake_parked_queries(false);
             }
         }
         self.scheduler.pace.closing_since().map(|since| cx.now - since)
@@ -305,7 +313,7 @@ impl Space {
     }
 
     fn start_due_topics(&mut self, cx: &mut Context, runner: &impl Runner) {
-        if !self.watches.note_step(cx.now) {
+        if !self.watches.used_mut().is_some_and(|watches| watches.note_step(cx.now)) {
             return;
         }
         let has_sent_all = self.journal.open().is_empty() && self.graph.has_sent_current_indexes();

@@ -38,13 +38,13 @@ impl Space {
         match wakeup {
             Wakeup::Repair => self.view.repair_at(),
             Wakeup::Wave => self.waves.next_timer(),
-            Wakeup::Contention => self.contention.next_timer(&self.scheduler),
+            Wakeup::Contention => self.is_contended().then(|| self.contention.next_timer(&self.scheduler))?,
             Wakeup::Rest => self.scheduler.next_rest_ends_at(),
-            Wakeup::Query => self.reads.next_deadline(),
-            Wakeup::Watches => self.watches.next_timer_of_watches(&self.view, &self.scheduler, cx),
+            Wakeup::Query => self.reads.used()?.next_deadline(),
+            Wakeup::Watches => self.watches.used()?.next_timer_of_watches(&self.view, &self.scheduler, cx),
             Wakeup::Stuck => self.graph.retry_at(),
             Wakeup::Patience => self.graph.followers().patience_ends_at,
-            Wakeup::Load => self.view.loader.next_retry_at(),
+            Wakeup::Load => self.view.loader.used()?.next_retry_at(),
             Wakeup::Rerun => self.scheduler.next_rerun_at(),
             Wakeup::Usage => self.tally.due_at(),
             Wakeup::Idle => Some(self.last_active.saturating_add(self.idle_after(cx))),
@@ -58,13 +58,13 @@ impl Space {
             match wakeup {
                 Wakeup::Repair => self.view.repair_if_due(cx.now),
                 Wakeup::Wave => self.resend_wave_if_due(cx),
-                Wakeup::Contention => {
+                Wakeup::Contention if self.is_contended() => {
                     self.contention.lift_shields(&self.view, &mut self.scheduler, cx.now);
                     self.contention.prolong_turn_if_due(&self.view, &self.scheduler, cx);
                 }
                 Wakeup::Rest => self.scheduler.end_rests(cx.now),
-                Wakeup::Query => self.answerer().drop_abandoned_queries(cx),
-                Wakeup::Watches => self.watches.on_timer_of_watches(&self.view, cx),
+                Wakeup::Query if self.reads.is_used() => self.answerer().drop_abandoned_queries(cx),
+                Wakeup::Watches if self.watches.is_used() => self.watches.on_timer_of_watches(&self.view, cx),
                 Wakeup::Stuck if is_due => self.graph.probe_stuck_nodes(&mut self.view),
                 Wakeup::Patience if is_due => self.deriver().go_on_without_slow_values(cx.now),
                 Wakeup::Usage if is_due => self.tally.report_usage_if_old(&self.view, cx),
@@ -75,6 +75,9 @@ impl Space {
                 // The flush that follows retries loads, and the work reruns queries.
                 Wakeup::Load
                 | Wakeup::Rerun
+                | Wakeup::Contention
+                | Wakeup::Query
+                | Wakeup::Watches
                 | Wakeup::Stuck
                 | Wakeup::Patience
                 | Wakeup::Usage

@@ -8,6 +8,7 @@ use tidewell_model::{Millis, Seq, mark};
 
 use super::{Ending, Space};
 use crate::commit::waves::{Flight, MARKS_LINGER};
+use crate::contention::Contention;
 use crate::context::{Context, Purpose};
 use crate::footprint::Footprint;
 use crate::graph::large_values::too_many_triggers;
@@ -56,12 +57,14 @@ impl Space {
         let keeps_turn = index_keeps_turn
             || self.wave_keeps_turn()
             || self.contention.turn_awaits_long_run(&self.view, &self.scheduler);
-        for (job, lacks) in self.answerer().board_queries(cx) {
-            self.on_blocked(cx, job, lacks);
+        if self.reads.has_parked() {
+            for (job, lacks) in self.answerer().board_queries(cx) {
+                self.on_blocked(cx, job, lacks);
+            }
         }
         let is_awaited = derived.has_news
             | self.waves.take_deadline()
-            | (!keeps_turn && self.contention.end_turn(&mut self.scheduler))
+            | (!keeps_turn && self.contention.used_mut().is_some_and(|it| it.end_turn(&mut self.scheduler)))
             | self.reads.has_riding();
         if is_awaited
             || !(self.journal.open().is_empty() && derived.updates.is_empty() && derived.logs.is_empty())
@@ -80,10 +83,12 @@ impl Space {
 
     fn launch_wave(&mut self, cx: &mut Context, derived: DerivedPart, keeps_turn: bool) -> Arc<Wave> {
         self.journal.send();
-        self.scheduler.leave_trail();
-        self.graph.leave_trail();
-        let takes_turn =
-            !keeps_turn && self.contention.wave_takes_turn(&self.scheduler, cx, self.journal.sent().len());
+
+        let takes_turn = !keeps_turn
+            && self
+                .contention
+                .used_mut()
+                .is_some_and(|it| it.wave_takes_turn(&self.scheduler, cx, self.journal.sent().len()));
         self.graph.forget_confined_lags(&self.view);
         let index_lag = self.graph.index_lag(&self.view.cache, cx.now);
         let (runs, writes) = (self.journal.sent(), self.journal.last_writes(&self.view, cx.cluster_version));
@@ -199,8 +204,10 @@ impl Space {
         if wave.needs_notes && !self.graph.on_notes_taken() {
             self.waves.send_no_later_than(cx.now);
         }
-        self.answerer().answer_riding_queries(cx, seq);
-        self.contention.on_committed();
+        if self.reads.has_riding() {
+            self.answerer().answer_riding_queries(cx, seq);
+        }
+        self.contention.if_used(Contention::on_committed);
         self.waves.on_committed(wave);
     }
 

@@ -21,7 +21,9 @@ impl Space {
         let mut touched = Touched::default();
         change.docs.iter().for_each(|(id, _)| touched.add(&self.view.cache, id));
         touched.programs.extend(change.programs.iter().map(|(name, _)| name.clone()));
-        self.reads.withdraw_queries(&mut self.view, &mut self.scheduler, &mut self.watches, Some(&touched));
+        self.reads.if_used(|it| {
+            it.withdraw_queries(&mut self.view, &mut self.scheduler, &mut self.watches, Some(&touched))
+        });
         let is_touched = |run: &Run| run.footprint.is_touched(&touched);
         if self.journal.sent().iter().any(is_touched) {
             self.journal.unsend();

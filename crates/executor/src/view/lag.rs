@@ -7,6 +7,7 @@ use tidewell_model::load::LoadReply;
 use tidewell_model::{Millis, Seq};
 
 use super::View;
+use crate::loader::Loader;
 use crate::loader::{Batch, Want};
 use crate::size::{KIB, MIB, Size};
 
@@ -76,6 +77,9 @@ impl View {
     }
 
     pub fn take_due_replies(&mut self) -> Vec<(Batch, LoadReply)> {
+        if self.lag.replies.is_empty() {
+            return Vec::new();
+        }
         let due = Vec::from_iter(self.lag.replies.extract_if(.., |(_, reply)| reply.seq <= self.seq));
         self.lag.reply_bytes -= due.iter().map(|(_, reply)| reply.loaded.size()).sum::<usize>();
         due
@@ -88,7 +92,9 @@ impl View {
         self.lag.repair_at = self.is_behind().then_some(now + GRACE);
     }
 
-    pub fn call_off_repair_if_current(&mut self) {
+    /// Calls off what is no longer needed.
+    pub fn end_catching_up(&mut self) {
+        self.loader.clear_if(Loader::is_empty);
         if !self.is_behind() {
             self.lag.repair_at = None;
         }

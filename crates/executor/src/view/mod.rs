@@ -16,6 +16,7 @@ use tidewell_model::{DocId, HashMap, Json, Name, Seq};
 use crate::cache::{Cache, CellIx, Edge, JobId, Node, Reader, Status};
 use crate::lease::Lease;
 use crate::loader::Loader;
+use crate::rare::Rare;
 use crate::size::Size;
 use lag::Lag;
 use opening::Opening;
@@ -25,7 +26,7 @@ pub struct View {
     pub lease: Lease,
     /// These two guard their own state. Every part links, pins or writes cells, and asks for loads.
     pub cache: Cache,
-    pub loader: Loader,
+    pub loader: Rare<Loader>,
     seq: Seq,
     committed: Seq,
     opening: Option<Box<Opening>>,
@@ -87,11 +88,14 @@ impl View {
     }
 
     pub fn bytes(&self) -> usize {
-        self.cache.bytes() + self.program_bytes + self.lag.reply_bytes + self.loader.table_bytes()
+        self.cache.bytes()
+            + self.program_bytes
+            + self.lag.reply_bytes
+            + self.loader.used().map_or(0, Loader::table_bytes)
     }
 
     pub fn shrink(&mut self) {
-        self.loader.shrink();
+        self.loader.if_used(Loader::shrink);
     }
 
     pub fn node(&mut self, ix: CellIx) -> &mut Node {

@@ -21,6 +21,7 @@ use crate::cache::{CellIx, JobId, Reader, Status};
 use crate::context::Context;
 use crate::gate::{Gate, Output};
 use crate::ids::TopicId;
+use crate::rare::has_a_blank;
 use crate::scheduler::Scheduler;
 use crate::scheduler::query::{Asker, Query, Watch};
 use crate::usage::{Tally, usage_of_query};
@@ -51,6 +52,8 @@ pub struct Watches {
     /// When the space last took a step.
     now: Millis,
 }
+
+has_a_blank!(Watches);
 
 /// The watches, with what a result passes on its way out.
 pub struct Publisher<'a> {

@@ -25,6 +25,7 @@ use crate::errands::Work;
 use crate::errands::build::{BuildErrand, DoneBuildErrand, Sender};
 use crate::graph::{Deriver, Graph};
 use crate::index::rows::{Rows, Section, row_of};
+use crate::rare::has_a_blank;
 use crate::scheduler::job::Wait;
 use crate::scheduler::shields::Cause;
 use crate::size::{KIB, Size};
@@ -52,6 +53,8 @@ pub struct Builds {
     /// The rows for the next wave.
     unsent: Vec<DerivedUpdate>,
 }
+
+has_a_blank!(Builds);
 
 impl Builds {
     pub fn bytes(&self) -> usize {
@@ -326,9 +329,9 @@ impl Deriver<'_> {
     }
 
     pub fn wake_builds(&mut self) {
-        Vec::from_iter(self.graph.builds.pipelines.keys().copied())
-            .into_iter()
-            .for_each(|it| self.wake_build(it));
+        if let Some(builds) = self.graph.builds.used() {
+            Vec::from_iter(builds.pipelines.keys().copied()).into_iter().for_each(|it| self.wake_build(it));
+        }
     }
 
     pub(super) fn wake_build(&mut self, index: CellIx) {

@@ -8,6 +8,7 @@ use tidewell_model::wave::IndexLag;
 
 use crate::cache::{Cache, CellIx};
 use crate::graph::Graph;
+use crate::rare::has_a_blank;
 use crate::view::View;
 
 /// Clients may write one document for each so many that an index has taken in.
@@ -30,16 +31,18 @@ pub struct Lagging {
     moved_at: Option<Millis>,
 }
 
+has_a_blank!(Lagging);
+
 impl Graph {
     /// For the wave that is being cut.
     pub fn index_lag(&mut self, cache: &Cache, now: Millis) -> Option<IndexLag> {
-        let indexed = std::mem::take(&mut self.lagging.indexed);
+        let indexed = std::mem::take(&mut self.lagging.used_mut()?.indexed);
         let moved_at = self.lagging.moved_at.take().filter(|_| indexed == 0).unwrap_or(now);
         if now >= moved_at + PATIENCE || self.lagging.indexes.is_empty() {
-            self.lagging = Lagging::default();
+            self.lagging = Default::default();
             return None;
         }
-        let lagging = &mut self.lagging;
+        let lagging = &mut *self.lagging;
         lagging.restarts =
             MOST_RESTARTS.min(lagging.restarts + u32::from(std::mem::take(&mut lagging.has_restarted_scans)));
         let price = INDEXED_PER_WRITE * lagging.indexes.len() * SLOWDOWN_PER_RESTART.pow(lagging.restarts);
@@ -53,7 +56,7 @@ impl Graph {
 
     /// Comes before [`Graph::index_lag`].
     pub fn forget_confined_lags(&mut self, view: &View) {
-        self.lagging.indexes.retain(|ix| !view.is_confined(&view.names_of(*ix).0));
+        self.lagging.if_used(|it| it.indexes.retain(|ix| !view.is_confined(&view.names_of(*ix).0)));
     }
 }
 

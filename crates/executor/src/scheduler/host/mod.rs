@@ -394,7 +394,7 @@ impl Scheduler {
         graph_version: u64,
         owner: JobId,
     ) -> RunHost<'a> {
-        let job = &mut **self.jobs.get_mut(&owner).expect("the job has not ended");
+        let job = self.jobs.get_mut(owner.0).expect("the job has not ended");
         let at = Standpoint { space: &view.lease.name, epoch: view.lease.epoch, seq: view.seq() };
         RunHost {
             near: view.lease.near.as_deref().map(|leader| (leader, at)),
