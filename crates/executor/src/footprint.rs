@@ -6,23 +6,28 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use smallvec::SmallVec;
 use tidewell_model::ids::INDEX_ROWS;
 use tidewell_model::wave::{IdRange, ReadSet};
 use tidewell_model::{DocId, HashSet, Name};
 
 use crate::cache::span::Span;
-use crate::cache::{Cache, CellIx, Edge};
+use crate::cache::{Cache, Cell, CellIx, Edge, Edges};
 use crate::size::{MIB, Size};
 
 const EDGES_FOLLOWED: usize = 1024;
 const READ_SET_BYTES: usize = MIB;
 
+/// Mostly only its own.
+pub type Programs = SmallVec<[Name; 1]>;
+type Values = SmallVec<[CellIx; 4]>;
+
 /// Its cells stay pinned until it is released.
 #[derive(Default)]
 pub struct Footprint {
-    docs: Vec<CellIx>,
+    docs: SmallVec<[CellIx; 6]>,
     ranges: Vec<Arc<IdRange>>,
-    programs: Vec<Name>,
+    programs: Programs,
     all_programs: bool,
     /// The listings of derived values. Conflicts go by `all_programs` alone.
     listings: Vec<Arc<IdRange>>,
@@ -45,7 +50,7 @@ impl Touched {
 }
 
 impl Footprint {
-    pub fn of(programs: Vec<Name>, reads: &[Edge], cache: &mut Cache) -> Self {
+    pub fn of(programs: Programs, reads: &[Edge], cache: &mut Cache) -> Self {
         let footprint = Self::behind(programs, reads, cache, EDGES_FOLLOWED);
         footprint.docs.iter().for_each(|ix| cache.pin(*ix));
         footprint
@@ -53,21 +58,24 @@ impl Footprint {
 
     /// What clean derived values rest on. It pins nothing, so it is good only for the present step.
     pub fn of_values(values: impl Iterator<Item = CellIx>, cache: &Cache) -> Self {
-        Self::behind(Vec::new(), &Vec::from_iter(values.map(Edge::Cell)), cache, EDGES_FOLLOWED)
+        Self::behind(Programs::new(), &Edges::from_iter(values.map(Edge::Cell)), cache, EDGES_FOLLOWED)
     }
 
     /// The same with no bound, for where more than the truth would change an answer.
     pub fn exactly_of(value: CellIx, cache: &Cache) -> Self {
-        Self::behind(Vec::new(), &[Edge::Cell(value)], cache, usize::MAX)
+        Self::behind(Programs::new(), &[Edge::Cell(value)], cache, usize::MAX)
     }
 
-    fn behind(programs: Vec<Name>, reads: &[Edge], cache: &Cache, most_edges: usize) -> Self {
+    fn behind(programs: Programs, reads: &[Edge], cache: &Cache, most_edges: usize) -> Self {
         let mut footprint = Self { programs, ..Self::default() };
-        let mut derived = Vec::new();
+        let mut derived = Values::new();
         reads.iter().for_each(|edge| footprint.add(edge, cache, &mut derived));
-        let (mut seen, mut followed) = (HashSet::default(), 0);
+        // The values that were read are distinct, so only those behind them can come up again.
+        let (mut seen, mut followed, mut read) = (None::<HashSet<_>>, 0, derived.len());
         while let Some(ix) = derived.pop() {
-            let Some(node) = cache[ix].node.as_ref().filter(|_| seen.insert(ix)) else { continue };
+            let is_new = derived.len() < read || seen.get_or_insert_default().insert(ix);
+            read = read.min(derived.len());
+            let Some(node) = cache[ix].node.as_ref().filter(|_| is_new) else { continue };
             followed += node.inputs.len();
             if followed > most_edges {
                 return Self {
@@ -81,11 +89,12 @@ impl Footprint {
         footprint
     }
 
-    fn add(&mut self, edge: &Edge, cache: &Cache, derived: &mut Vec<CellIx>) {
+    fn add(&mut self, edge: &Edge, cache: &Cache, derived: &mut Values) {
         match edge {
             Edge::Cell(ix) if cache[*ix].id.is_derived() => {
-                self.programs
-                    .extend(cache[*ix].id.derived_parts().and_then(|(program, _)| program.parse().ok()));
+                let Cell { id, node, .. } = &cache[*ix];
+                let named = || id.derived_parts()?.0.parse().ok();
+                self.programs.extend(node.as_ref().map(|node| node.program.clone()).or_else(named));
                 derived.push(*ix);
             }
             Edge::Cell(ix) => self.docs.push(*ix),
@@ -135,14 +144,21 @@ impl Footprint {
 
     /// For the store to check. It is never less than what [`Self::is_touched`] looks at, so a wave that
     /// has lost a run is sure to be refused.
-    pub fn read_set<'a>(footprints: impl Iterator<Item = &'a Self> + Clone, cache: &Cache) -> ReadSet {
-        let docs = distinct(footprints.clone().flat_map(|footprint| &footprint.docs));
-        let ranges = distinct(footprints.clone().flat_map(|footprint| &footprint.ranges));
+    pub fn read_set<'a>(footprints: impl Iterator<Item = &'a Self>, cache: &Cache) -> ReadSet {
+        let (mut docs, mut ranges, mut programs) =
+            (SmallVec::<[_; 8]>::new(), Vec::new(), SmallVec::<[_; 4]>::new());
+        let mut all_programs = false;
+        for footprint in footprints {
+            docs.extend_from_slice(&footprint.docs);
+            ranges.extend(&footprint.ranges);
+            footprint.programs.iter().for_each(|program| programs.push(program));
+            all_programs |= footprint.all_programs;
+        }
         let mut reads = ReadSet {
-            docs: docs.into_iter().map(|ix| cache[ix].id.clone()).collect(),
-            ranges: ranges.into_iter().map(Arc::unwrap_or_clone).collect(),
-            programs: distinct(footprints.clone().flat_map(|footprint| &footprint.programs)),
-            all_programs: footprints.into_iter().any(|footprint| footprint.all_programs),
+            docs: distinct(&mut docs, |ix| cache[ix].id.clone()),
+            ranges: distinct(&mut ranges, |range| IdRange::clone(range)),
+            programs: distinct(&mut programs, Name::clone),
+            all_programs,
         };
         if reads.docs.size() + reads.ranges.size() > READ_SET_BYTES {
             (reads.docs, reads.ranges) = (Vec::new(), vec![IdRange::under("")]);
@@ -151,9 +167,10 @@ impl Footprint {
     }
 }
 
-fn distinct<'a, T: Clone + Ord + 'a>(items: impl Iterator<Item = &'a T>) -> Vec<T> {
-    let mut items: Vec<_> = items.cloned().collect();
+/// Each item once, in order, as `own` makes it.
+fn distinct<T: Copy + Ord, U>(items: &mut [T], own: impl Fn(T) -> U) -> Vec<U> {
     items.sort_unstable();
-    items.dedup();
-    items
+    let mut owned = Vec::with_capacity(items.len());
+    items.chunk_by(T::eq).for_each(|equal| owned.push(own(equal[0])));
+    owned
 }

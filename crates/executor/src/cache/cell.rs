@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use smallvec::SmallVec;
 use tidewell_model::event::LogLine;
 use tidewell_model::hops::Hops;
 use tidewell_model::wave::{DerivedValue, IdRange};
-use tidewell_model::{DocId, Millis, Seq};
+use tidewell_model::{DocId, Millis, Name, Seq};
 
 use crate::cache::readers::Readers;
 use crate::size::Size;
@@ -38,6 +39,9 @@ pub enum Edge {
     Range(Arc<IdRange>),
 }
 
+/// What a run has read, in order.
+pub type Edges = SmallVec<[Edge; 6]>;
+
 impl Edge {
     pub fn cell(&self) -> Option<CellIx> {
         if let Self::Cell(ix) = self { Some(*ix) } else { None }
@@ -46,6 +50,7 @@ impl Edge {
 
 pub struct Cell {
     pub id: DocId,
+    pub(super) hash: u32,
     /// The store's value at the feed's seq. `None` is not knowing, and is never shown to a run.
     pub(super) stored: Option<Value>,
     pub(super) version: Seq,
@@ -63,9 +68,10 @@ pub struct Cell {
 }
 
 impl Cell {
-    pub(super) fn new(id: DocId) -> Self {
+    pub(super) fn new(id: DocId, hash: u32) -> Self {
         Self {
             id,
+            hash,
             stored: None,
             version: 0,
             pending: None,
@@ -111,6 +117,13 @@ impl Cell {
         matches!(self.visible(), Some(Some(_))) && (!self.id.is_derived() || self.id.is_index_row())
     }
 
+    /// The program and the name of a derived value or an index, though it may have been removed.
+    pub fn names(&self) -> (Name, Name) {
+        self.node
+            .as_ref()
+            .map_or_else(|| names_in(&self.id), |node| (node.program.clone(), node.name.clone()))
+    }
+
     pub fn is_index(&self) -> bool {
         self.node.as_ref().is_some_and(|node| node.batch > 0)
     }
@@ -140,11 +153,12 @@ pub enum Status {
 }
 
 /// A derived value or an index in the graph.
-#[derive(Default)]
 pub struct Node {
+    pub program: Name,
+    pub name: Name,
     pub status: Status,
     /// What its last evaluation read, in order.
-    pub inputs: Vec<Edge>,
+    pub inputs: SmallVec<[Edge; 1]>,
     /// The job that is bringing it up to date.
     pub job: Option<JobId>,
     /// It is in line to be brought up to date.
@@ -166,6 +180,36 @@ pub struct Node {
     pub missed_waves: u8,
     /// No value of it that is stored, or that a run may have seen, is longer. 0 once all those have been doubted.
     pub longest: u32,
+}
+
+impl Node {
+    pub fn new(id: &DocId, batch: u16) -> Box<Self> {
+        let (program, name) = names_in(id);
+        Box::new(Self {
+            program,
+            name,
+            status: Status::Clean,
+            inputs: SmallVec::new(),
+            job: None,
+            queued: false,
+            stuck: false,
+            awaits_retry: false,
+            hops: None,
+            logs: Vec::new(),
+            rests_until: 0,
+            batch,
+            backlog: 0,
+            missed_waves: 0,
+            longest: 0,
+        })
+    }
+}
+
+fn names_in(id: &DocId) -> (Name, Name) {
+    let names = id.derived_parts().and_then(|(program, name)| {
+        Some((program.parse().ok()?, name.trim_start_matches('#').parse().ok()?))
+    });
+    names.expect("a node's id is made of two names")
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -83,7 +83,7 @@ impl Cells {
     /// Of all that finding the cell reads.
     pub fn leave_trail(&self, ix: CellIx) {
         let Some(place @ Some(cell)) = self.place_of(ix) else { return };
-        let entry = self.by_id.find(widened(self.hash(&cell.id)), |&(_, other)| other == ix);
+        let entry = self.by_id.find(widened(cell.hash), |&(_, other)| other == ix);
         entry.inspect(|&entry| Needed::ByProgram.note_entry(&self.by_id, entry, size_of_val(entry)));
         Needed::ByProgram.note(place);
         Needed::ByProgram.note(&**cell);
@@ -92,15 +92,15 @@ impl Cells {
     /// For an id that has no cell.
     pub fn add(&mut self, id: &DocId) -> CellIx {
         let ix = self.free.pop().unwrap_or_else(|| self.new_place());
-        *self.place(ix).expect("a free place exists") = Some(Box::new(Cell::new(id.clone())));
         let hash = self.hash(id);
+        *self.place(ix).expect("a free place exists") = Some(Box::new(Cell::new(id.clone(), hash)));
         self.by_id.insert_unique(widened(hash), (hash, ix), |&(hash, _)| widened(hash));
         ix
     }
 
     pub fn remove(&mut self, ix: CellIx) {
         let cell = self.place(ix).and_then(Option::take).expect("a cell is removed once");
-        let entry = self.by_id.find_entry(widened(self.hash(&cell.id)), |&(_, other)| other == ix);
+        let entry = self.by_id.find_entry(widened(cell.hash), |&(_, other)| other == ix);
         entry.expect("every cell is in the index").remove();
         self.free.push(ix);
     }

@@ -23,7 +23,7 @@ use tidewell_model::trail::Needed;
 use tidewell_model::wave::IdRange;
 use tidewell_model::{DocId, Json, Seq};
 
-pub use cell::{Cell, CellIx, Edge, JobId, Ledger, Node, Reader, Status, StoredNode, Value};
+pub use cell::{Cell, CellIx, Edge, Edges, JobId, Ledger, Node, Reader, Status, StoredNode, Value};
 use cells::Cells;
 pub use cells::Chunk;
 pub use range_readers::RangeReaders;
@@ -126,7 +126,9 @@ impl Cache {
         }
         if let Some(node) = &cell.node {
             Needed::ByProgram.note(&**node);
-            Needed::ByProgram.note(&*node.inputs);
+            if node.inputs.spilled() {
+                Needed::ByProgram.note(&*node.inputs);
+            }
         }
     }
 
@@ -187,6 +189,15 @@ impl Cache {
     pub fn readers_of_all<'a>(&'a self, ids: &'a [DocId]) -> impl Iterator<Item = Reader> + 'a {
         let cells = ids.iter().filter_map(|id| self.find(id));
         cells.flat_map(|ix| self[ix].readers()).chain(self.range_readers.of_all(ids))
+    }
+
+    pub fn has_range_readers(&self) -> bool {
+        self.range_readers.is_used()
+    }
+
+    /// For sorted ids.
+    pub fn range_readers_of_all<'a>(&'a self, ids: &'a [DocId]) -> impl Iterator<Item = Reader> + 'a {
+        self.range_readers.of_all(ids)
     }
 
     pub fn range_readers_of<'a>(&'a self, id: &'a str) -> impl Iterator<Item = Reader> + 'a {

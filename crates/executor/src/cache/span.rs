@@ -7,6 +7,8 @@ use std::sync::LazyLock;
 use tidewell_model::wave::IdRange;
 use tidewell_model::{Text, limits};
 
+use crate::rare::has_a_blank;
+
 /// Sorts above every id, since none is as long.
 static ABOVE_ALL: LazyLock<Text> = LazyLock::new(|| {
     std::iter::repeat_n(char::MAX, limits::DOC_ID_BYTES / char::MAX.len_utf8() + 1).collect()
@@ -65,6 +67,8 @@ impl Span {
 /// Spans that neither overlap nor touch.
 #[derive(Default)]
 pub struct SpanSet(BTreeMap<Text, Text>);
+
+has_a_blank!(SpanSet);
 
 impl SpanSet {
     pub fn len(&self) -> usize {

@@ -7,6 +7,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use smallvec::SmallVec;
+use tidewell_model::HashMap;
 use tidewell_model::event::{Event, Source};
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::Effect;
@@ -32,7 +34,7 @@ const OPEN_RUNS: usize = 512;
 pub struct Run {
     pub event: Arc<Event>,
     pub footprint: Footprint,
-    pub writes: Vec<(CellIx, Option<Json>)>,
+    pub writes: SmallVec<[(CellIx, Option<Json>); 2]>,
     pub handled: Handled,
     pub hops: Hops,
     pub losses: Losses,
@@ -123,14 +125,8 @@ impl Journal {
         self.effects_committed
     }
 
-    /// For a run that is about to be added. Gives the id if readers must be told.
-    pub fn lay_over(
-        &mut self,
-        view: &mut View,
-        ix: CellIx,
-        value: Option<Json>,
-        hops: Hops,
-    ) -> Option<DocId> {
+    /// For a run that is about to be added. True if readers must be told.
+    pub fn lay_over(&mut self, view: &mut View, ix: CellIx, value: Option<Json>, hops: Hops) -> bool {
         view.cache[ix].writers += 1;
         self.causes.if_used(|causes| causes.on_run_write(&view.cache[ix].id, hops));
         // An equal value disturbs no one, but is kept: the run that it equals may be withdrawn.
@@ -158,13 +154,16 @@ impl Journal {
     /// In the order in which the documents were first written, which the triggers that they fire keep.
     pub fn last_writes(&self, view: &View, version: Version) -> Vec<Write> {
         let flags = if version >= SIXTH { Write::ONE_RUN | Write::ONE_USER } else { 0 };
-        let mut writes: Vec<Write> = Vec::new();
-        let mut places = BTreeMap::new();
+        let mut writes: Vec<Write> = Vec::with_capacity(self.sent.iter().map(|run| run.writes.len()).sum());
+        let mut places = None::<HashMap<_, _>>;
         for (place, run) in (0..).zip(&self.sent) {
             for (ix, value) in &run.writes {
                 let cell = &view.cache[*ix];
-                let at =
-                    if cell.writers == 1 { writes.len() } else { *places.entry(*ix).or_insert(writes.len()) };
+                let at = if cell.writers == 1 {
+                    writes.len()
+                } else {
+                    *places.get_or_insert_default().entry(*ix).or_insert(writes.len())
+                };
                 let write =
                     Write { id: cell.id.clone(), value: value.clone(), hops: run.hops, run: place | flags };
                 match writes.get_mut(at) {
@@ -235,7 +234,10 @@ impl Journal {
                 uncovered.entry(*ix).and_modify(|write| *write = Some(value.clone()));
             }
         }
-        uncovered.into_iter().filter_map(|(ix, write)| view.show(ix, write)).collect()
+        uncovered
+            .into_iter()
+            .filter_map(|(ix, write)| view.show(ix, write).then(|| view.cache[ix].id.clone()))
+            .collect()
     }
 }
 

@@ -25,8 +25,8 @@ impl Deriver<'_> {
         self.retry_large_values();
         for (name, new) in programs {
             let old = self.view.install(name.clone(), new);
-            let lasting = Lasting::of(old.as_ref());
-            let stays = old.zip(self.view.programs().get(&name));
+            let lasting = Lasting::of(old.as_deref());
+            let stays = old.zip(self.view.program(&name));
             let stays = stays.is_some_and(|(old, new)| old.computes_as(new));
             self.match_nodes_to(&name, !stays);
             if !stays {
@@ -57,11 +57,9 @@ impl Deriver<'_> {
 
     /// Gives a program the nodes that its manifest names, and no others.
     pub fn match_nodes_to(&mut self, program: &Name, recompute: bool) {
-        let names =
-            self.view.programs().get(program).into_iter().flat_map(|program| &program.manifest.derived);
+        let names = self.view.program(program).into_iter().flat_map(|program| &program.manifest.derived);
         let mut missing: BTreeSet<_> = names.map(|name| DocId::derived(program, name)).collect();
-        let specs =
-            self.view.programs().get(program).into_iter().flat_map(|program| &program.manifest.indexes);
+        let specs = self.view.program(program).into_iter().flat_map(|program| &program.manifest.indexes);
         let mut indexes: BTreeMap<_, _> =
             specs.map(|spec| (DocId::index(program, &spec.name), spec.prefix.clone())).collect();
         let span = Span::of(&IdRange::under(format!("@{program}/")));
@@ -91,7 +89,7 @@ impl Deriver<'_> {
         let ix = self.view.cache.intern(id);
         self.graph.members.insert(id.clone(), ix);
         self.graph.removed.remove(id);
-        self.view.cache[ix].node = Some(Box::new(new_node(id)));
+        self.view.cache[ix].node = Some(new_node(id));
         self.graph.forget_value(self.view, ix);
         self.disturb(id, Cause::Client);
         self.make_dirty(ix);
@@ -103,7 +101,7 @@ impl Deriver<'_> {
         if let Some(job) = self.view.node(ix).job {
             self.scheduler.end_job(self.view, job);
         }
-        self.graph.set_inputs(self.view, ix, Vec::new());
+        self.graph.set_inputs(self.view, ix, &[]);
         self.mark_clean(ix);
         self.view.cache[ix].node = None;
         self.graph.removed.extend((!id.is_index()).then(|| id.clone()));

@@ -8,6 +8,7 @@ use tidewell_model::wave::{DerivedValue, IdRange};
 use tidewell_model::{DocId, EventError, EventErrorCode, Text, limits};
 
 use super::Deriver;
+use crate::cache::Edges;
 use crate::cache::span::Span;
 use crate::cache::{CellIx, Edge};
 use crate::context::Context;
@@ -31,7 +32,7 @@ impl View {
         cx: &Context,
         ix: CellIx,
         value: DerivedValue,
-        inputs: &mut Vec<Edge>,
+        inputs: &mut Edges,
     ) -> DerivedValue {
         let (id, length) = (&self.cache[ix].id, value.as_ref().map_err(Box::clone)?.byte_len());
         if self.is_too_large(cx, id, length) {

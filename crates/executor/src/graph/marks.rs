@@ -1,7 +1,6 @@
 //! Spreads a change to all that has read the old value, and takes the results of evaluations.
 
-use std::collections::VecDeque;
-
+use smallvec::{SmallVec, smallvec};
 use tidewell_model::event::LogLine;
 use tidewell_model::hops::Hops;
 use tidewell_model::wave::DerivedValue;
@@ -20,6 +19,9 @@ const MAX_STUCK_RETRY: Millis = 20_000;
 /// An index that waited for a load would miss the wave of the runs that have changed it, and the next runs would spoil its batch.
 const QUICK_LOADS_PER_RUN: u16 = 6;
 
+/// Those whom a change reaches, in that order.
+type Disturbed = SmallVec<[(Reader, Status); 4]>;
+
 impl Deriver<'_> {
     /// Tells all who read a document that the view of it has changed, or all who read a derived value
     /// that it has come or gone.
@@ -33,10 +35,28 @@ impl Deriver<'_> {
         self.disturb_sorted(&ids, cause);
     }
 
+    /// For cells in the order of their ids.
+    pub fn disturb_cells(&mut self, cells: &[CellIx], cause: Cause) {
+        // Only these go by ids.
+        let cache = &self.view.cache;
+        let named = if self.watches.is_used() || cache.has_range_readers() { cells } else { &[] };
+        self.tell_all(&Vec::from_iter(named.iter().map(|ix| cache[*ix].id.clone())), cells, cause);
+    }
+
     fn disturb_sorted(&mut self, ids: &[DocId], cause: Cause) {
+        let cells: SmallVec<[_; 4]> = ids.iter().filter_map(|id| self.view.cache.find(id)).collect();
+        self.tell_all(ids, &cells, cause);
+    }
+
+    fn tell_all(&mut self, ids: &[DocId], cells: &[CellIx], cause: Cause) {
         self.watches.if_used(|watches| ids.iter().for_each(|id| watches.on_change(self.view, id)));
-        let readers: VecDeque<_> =
-            self.view.cache.readers_of_all(ids).map(|reader| (reader, Status::Dirty)).collect();
+        let mut readers = Disturbed::new();
+        for &ix in cells {
+            self.view.cache[ix].readers().for_each(|reader| readers.push((reader, Status::Dirty)));
+        }
+        if self.view.cache.has_range_readers() {
+            readers.extend(self.view.cache.range_readers_of_all(ids).map(|reader| (reader, Status::Dirty)));
+        }
         for &(reader, _) in &readers {
             if let Reader::Node(ix) = reader
                 && self.view.cache[ix].is_index()
@@ -48,12 +68,14 @@ impl Deriver<'_> {
     }
 
     pub(super) fn make_dirty(&mut self, ix: CellIx) {
-        self.spread([(Reader::Node(ix), Status::Dirty)].into(), Cause::Client);
+        self.spread(smallvec![(Reader::Node(ix), Status::Dirty)], Cause::Client);
     }
 
-    fn spread(&mut self, mut readers: VecDeque<(Reader, Status)>, cause: Cause) {
+    fn spread(&mut self, mut readers: Disturbed, cause: Cause) {
         let hops = Some(if let Cause::Run { hops } = cause { hops } else { Hops::NONE });
-        while let Some((reader, status)) = readers.pop_front() {
+        let mut told = 0;
+        while let Some(&(reader, status)) = readers.get(told) {
+            told += 1;
             #[cfg(feature = "testing")]
             crate::testing::note_visit();
             match reader {
@@ -102,7 +124,7 @@ impl Deriver<'_> {
         let count = self.view.node(ix).missed_waves.into();
         let job = self.scheduler.spawn(Task::Derive(ix), Losses { count, to_clients: count > 0 }, true);
         self.view.node(ix).job = Some(job);
-        self.scheduler[job].party = Party::of_node(&self.view.cache[ix].id);
+        self.scheduler[job].party = Party::of(&self.view.node(ix).program);
         self.scheduler[job].wanted_by = self.view.who_wants(ix);
         if self.view.cache[ix].is_index() {
             let runs = open_runs.min(MOST_BATCH.into()) as u16;
@@ -112,7 +134,7 @@ impl Deriver<'_> {
     }
 
     /// Takes the result of an evaluation. Its readers are not clean, so marks need go no further.
-    pub fn set_derived(&mut self, ix: CellIx, value: DerivedValue, inputs: Vec<Edge>, logs: Vec<LogLine>) {
+    pub fn set_derived(&mut self, ix: CellIx, value: DerivedValue, inputs: &[Edge], logs: Vec<LogLine>) {
         let value = Some(value);
         self.graph.followers.has_a_value_to_catch |= self.view.node(ix).missed_waves > 0;
         self.graph.set_inputs(self.view, ix, inputs);
@@ -123,7 +145,7 @@ impl Deriver<'_> {
         let changed = self.view.cache[ix].visible() != Some(&value);
         // A reader in the same cycle got that error without reading it, so an equal value says nothing.
         if changed || value.as_ref() == Some(&*CYCLE) {
-            for reader in self.view.cache[ix].readers().collect::<Vec<_>>() {
+            for reader in self.view.cache[ix].readers().collect::<SmallVec<[_; 2]>>() {
                 match reader {
                     Reader::Node(reader) => _ = self.graph.mark(self.view, reader, Status::Dirty, hops),
                     _ => {
@@ -156,9 +178,9 @@ impl Deriver<'_> {
     }
 
     pub fn end_deriving(&mut self, id: JobId, cell: CellIx) {
-        let job = self.scheduler.remove_job(self.view, id);
+        let mut job = self.scheduler.remove_job(self.view, id);
         self.mark_clean(cell);
-        self.scheduler.hand_over(*job);
+        self.scheduler.hand_over(&mut job);
     }
 
     pub fn mark_stuck(&mut self, ix: CellIx, now: Millis) {

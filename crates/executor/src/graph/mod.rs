@@ -22,6 +22,7 @@ mod witness;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, LazyLock};
 
+use smallvec::SmallVec;
 use tidewell_model::hops::Hops;
 use tidewell_model::wave::{DerivedValue, GraphNode, Input};
 use tidewell_model::{DocId, EventError, EventErrorCode, Millis, limits};
@@ -89,8 +90,8 @@ fn nearest(one: Option<Hops>, other: Option<Hops>) -> Option<Hops> {
     one.into_iter().chain(other).min()
 }
 
-fn new_node(id: &DocId) -> Node {
-    Node { batch: if id.is_index() { FIRST_BATCH } else { 0 }, ..Node::default() }
+fn new_node(id: &DocId) -> Box<Node> {
+    Node::new(id, if id.is_index() { FIRST_BATCH } else { 0 })
 }
 
 impl Graph {
@@ -190,18 +191,18 @@ impl Graph {
         }
     }
 
-    fn set_inputs(&mut self, view: &mut View, ix: CellIx, inputs: Vec<Edge>) {
-        if view.node(ix).inputs == inputs {
+    fn set_inputs(&mut self, view: &mut View, ix: CellIx, inputs: &[Edge]) {
+        if *view.node(ix).inputs == *inputs {
             return;
         }
         let old = std::mem::take(&mut view.node(ix).inputs);
         old.iter().for_each(|edge| view.cache.unlink(edge, Reader::Node(ix)));
-        for edge in &inputs {
+        for edge in inputs {
             view.cache.link(edge, Reader::Node(ix));
         }
         self.unsent_bytes += inputs.len() * size_of::<Input>();
         self.version += 1;
-        view.node(ix).inputs = inputs;
+        view.node(ix).inputs = inputs.into();
         view.cache[ix].ledger.inputs_changed = true;
     }
 
@@ -226,7 +227,7 @@ impl Graph {
             Input::Doc(id) => Edge::Cell(view.cache.intern(&id)),
             Input::Range(range) => Edge::Range(Arc::from(range)),
         };
-        let inputs: Vec<_> = stored.inputs.into_iter().map(edge_of).collect();
+        let inputs: SmallVec<_> = stored.inputs.into_iter().map(edge_of).collect();
         for edge in &inputs {
             view.cache.link(edge, Reader::Node(ix));
         }
@@ -234,7 +235,8 @@ impl Graph {
         // The graph does not tell how long the stored value is.
         let longest = if id.is_index() { 0 } else { limits::DOC_BYTES as u32 };
         let cell = &mut view.cache[ix];
-        cell.node = Some(Box::new(Node { inputs, longest, ..new_node(id) }));
+        let node = cell.node.insert(new_node(id));
+        (node.inputs, node.longest) = (inputs, longest);
         cell.ledger.stored = if stored.stale { StoredNode::Stale } else { StoredNode::Fresh };
         if id.is_index() {
             // It has no value to load.

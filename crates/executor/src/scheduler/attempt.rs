@@ -6,19 +6,23 @@ use std::time::Duration;
 use tidewell_model::bounds::CpuMs;
 use tidewell_model::ids::INDEX_ROWS;
 use tidewell_model::wave::{DerivedValue, IdRange};
-use tidewell_model::{DocId, EventError, EventErrorCode, HashMap, HashSet, Json, Name, limits};
+use tidewell_model::{DocId, EventError, EventErrorCode, HashMap, HashSet, Json, limits};
 
+use crate::cache::Edges;
 use crate::cache::span::{Span, SpanSet};
-use crate::cache::{Cache, CellIx, Edge, JobId};
+use crate::cache::{Cache, CellIx, JobId};
 use crate::footprint::Footprint;
+use crate::footprint::Programs;
+use crate::rare::Rare;
+use crate::rare::has_a_blank;
 use crate::size::Size;
 
 /// What a job has read and written since it last started from nothing. All of it is still true of the
 /// view, so a run that was dropped for lack of room does the same again, and the attempt goes on.
 #[derive(Default)]
 pub struct Attempt {
-    pub reads: Vec<Edge>,
-    pub programs: Vec<Name>,
+    pub reads: Edges,
+    pub programs: Programs,
     pub value_bytes: usize,
     pub id_bytes: usize,
     /// The cells that are in `value_bytes`, from the first listing on. Until then they are those of `reads`.
@@ -26,7 +30,7 @@ pub struct Attempt {
     pub writes: BTreeMap<DocId, Option<Json>>,
     pub write_count: u32,
     /// Where listings over those writes have found no document, so that the next need not pass the same deletions.
-    pub found_empty: SpanSet,
+    pub found_empty: Rare<SpanSet>,
     pub overlay: Option<Box<Overlay>>,
     /// For all the runs of its overlay together.
     pub cpu_ms: CpuMs,
@@ -54,7 +58,9 @@ impl Attempt {
 
     /// For a run that starts again.
     pub fn forget_writes(&mut self) {
-        (self.writes, self.write_count, self.found_empty) = Default::default();
+        if self.write_count > 0 {
+            (self.writes, self.write_count, self.found_empty) = Default::default();
+        }
         self.overlay.iter_mut().for_each(|overlay| overlay.affected_at = None);
         self.indexing.iter_mut().for_each(|indexing| indexing.forget_writes());
     }
@@ -159,6 +165,8 @@ pub struct HeldSpans {
     /// Those that wait for a load, so that their ends are not known yet.
     pub loading: BTreeSet<Span>,
 }
+
+has_a_blank!(HeldSpans);
 
 impl HeldSpans {
     pub fn iter(&self) -> impl Iterator<Item = &Span> {

@@ -17,6 +17,8 @@ use crate::engine::RunKey;
 use crate::loader::{Priority, Waiter, Want};
 use crate::memory_line::MemoryPlace;
 use crate::party::Party;
+use crate::rare::Rare;
+use crate::rare::has_a_blank;
 use crate::view::triggers::WantedBy;
 
 /// A job that misses more is in a loop, and is better off with batches, which another thread reads.
@@ -109,8 +111,8 @@ pub struct Job {
     /// Its index is being built.
     pub is_scanning: bool,
     /// What its attempts have loaded stays, so that each gets further than the last.
-    pub held_cells: BTreeSet<CellIx>,
-    pub held_spans: HeldSpans,
+    pub held_cells: Rare<BTreeSet<CellIx>>,
+    pub held_spans: Rare<HeldSpans>,
     pub holding: Holding,
     pub has_waited: bool,
     /// How many more of its misses may be loaded within its runs.
@@ -128,6 +130,8 @@ pub struct Job {
     /// An index that may not grow has found no deletion up to this document.
     pub kept_through: Option<DocId>,
 }
+
+has_a_blank!(BTreeSet<CellIx>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Patron {
@@ -191,8 +195,8 @@ impl Job {
             code: None,
             to_index: Vec::new(),
             is_scanning: false,
-            held_cells: BTreeSet::new(),
-            held_spans: HeldSpans::default(),
+            held_cells: Rare::default(),
+            held_spans: Rare::default(),
             holding: Holding::default(),
             has_waited: false,
             is_unasked: false,

@@ -26,7 +26,10 @@ impl Lead {
         party_of: impl Fn(&JobId) -> Option<Party>,
         step_took: Duration,
     ) {
-        self.lasted = if line.is_empty() { Duration::ZERO } else { self.lasted + step_took };
+        if line.is_empty() {
+            return self.lasted = Duration::ZERO;
+        }
+        self.lasted += step_took;
         if self.lasted < SLICE + TIME_PER_JOB * line.len() as u32 {
             return;
         }

@@ -1,7 +1,7 @@
 //! A job's life: it is made, takes steps, may be spoiled and start again, and ends.
 
 use super::Scheduler;
-use super::attempt::{HeldSpans, Overlay};
+use super::attempt::Overlay;
 use super::job::{Job, Losses, Task, Wait};
 use crate::cache::{CellIx, Edge, JobId, Reader};
 use crate::context::Context;
@@ -167,9 +167,9 @@ impl Scheduler {
     pub(super) fn let_go_of_reads(&mut self, view: &mut View, id: JobId) {
         self.spoil(view, id);
         let job = &mut self[id];
-        job.held_spans = HeldSpans::default();
+        job.held_spans = Default::default();
         job.holding.let_go();
-        std::mem::take(&mut job.held_cells).into_iter().for_each(|ix| view.cache.unpin(ix));
+        std::mem::take(&mut job.held_cells).iter().for_each(|ix| view.cache.unpin(*ix));
     }
 
     /// Takes a job out of the space. Its waiters are the caller's to deal with, and its cells may be
@@ -182,7 +182,7 @@ impl Scheduler {
         self.dropped_runs.extend(job.paused.take());
         self.preempted.retain(|other| *other != id);
         view.release_reads(id, &job.attempt.reads);
-        job.held_cells.iter().for_each(|ix| view.cache.unpin(*ix));
+        job.held_cells.if_used(|cells| cells.iter().for_each(|ix| view.cache.unpin(*ix)));
         self.end_private_jobs(view, job.attempt.overlay.take());
         match job.task {
             Task::Derive(ix) => {
@@ -203,7 +203,7 @@ impl Scheduler {
     }
 
     fn end_private_jobs(&mut self, view: &mut View, overlay: Option<Box<Overlay>>) -> bool {
-        let jobs = overlay.map(|overlay| overlay.jobs).unwrap_or_default();
+        let Some(jobs) = overlay.map(|overlay| overlay.jobs) else { return false };
         jobs.values().for_each(|&private| drop(self.remove_job(view, private)));
         !jobs.is_empty()
     }
@@ -214,14 +214,14 @@ impl Scheduler {
     }
 
     /// Those who have waited for a costly value get to read it before a handler can change it again.
-    pub fn hand_over(&mut self, job: Job) {
+    pub fn hand_over(&mut self, job: &mut Job) {
         for waiter in job.waiters.iter().filter(|_| job.is_long) {
             if let Some(reader) = self.claim(*waiter).filter(|waiter| !waiter.is_writer()) {
                 reader.is_long = true;
                 self.pace.let_readers_go_first();
             }
         }
-        self.wake_all(job.waiters);
+        self.wake_all(std::mem::take(&mut job.waiters));
     }
 
     /// The index that a job is for.

@@ -198,7 +198,7 @@ impl Scheduler {
             let job = self.remove_job(view, later);
             let Task::Handle(later) = job.task else { unreachable!("a line's job is a handler's") };
             self.queue.put_back(later, now);
-            self.queue.on_finished(&event.program, None, Duration::ZERO);
+            self.queue.on_finished(&event.program, None, Duration::ZERO, now);
             self.wake_all(job.waiters);
         }
         self.queue.put_back(event, now);

@@ -39,7 +39,7 @@ impl Scheduler {
         }
         mark!("a job that has lost keeps what was loaded for it");
         let mut cells = Vec::from_iter(job.attempt.reads.iter().filter_map(Edge::cell));
-        cells.extend(&job.held_cells);
+        cells.extend(&*job.held_cells);
         cells.extend(if let Task::Derive(own) = job.task { Some(own) } else { None });
         let (patron, spans) = (job.patron.job, job.held_spans.listed.clone());
         cells.into_iter().for_each(|ix| self.hold(view, patron, ix));

@@ -4,6 +4,7 @@
 //! The events themselves are kept only up to a bound, and the rest are fetched when they near the front.
 //! An event enters once: `known_through` only rises, and nothing at or below it is taken in.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -299,20 +300,30 @@ impl Queue {
         self.lines.get_mut(program).expect("a line outlives its job").parked_for += time;
     }
 
-    /// Whether most of the wait of a line's present event was for loads, its own or those of the events before it.
-    pub fn was_parked(&self, program: &Name, now: Millis) -> bool {
-        let ProgramLine { parked_for, arrived, .. } = &self.lines[program];
-        2 * (parked_for - arrived.parked_for) > now - arrived.at
-    }
-
     /// `parked_until` is now, if the job had to wait for a load, or ran long.
-    pub fn on_finished(&mut self, program: &Name, parked_until: Option<Millis>, cpu: Duration) {
-        let line = self.lines.get_mut(program).expect("a line outlives its job");
-        line.job = None;
-        line.skips_owed = (cpu.div_duration_f32(QUANTUM) as u32).min(MOST_SKIPS);
-        line.parked_until = parked_until.unwrap_or(line.parked_until);
+    /// True if most of its event's wait was for loads, its own or those of the events before it.
+    pub fn on_finished(
+        &mut self,
+        program: &Name,
+        parked_until: Option<Millis>,
+        cpu: Duration,
+        now: Millis,
+    ) -> bool {
+        let Entry::Occupied(mut entry) = self.lines.entry(program.clone()) else {
+            unreachable!("a line outlives its job")
+        };
+        let line = entry.get_mut();
+        let was_parked = 2 * (line.parked_for - line.arrived.parked_for) > now - line.arrived.at;
         self.busy -= 1;
-        self.release(program);
+        if line.waiting.is_empty() {
+            entry.remove();
+        } else {
+            line.job = None;
+            line.skips_owed = (cpu.div_duration_f32(QUANTUM) as u32).min(MOST_SKIPS);
+            line.parked_until = parked_until.unwrap_or(line.parked_until);
+            line.list(program, &mut self.rotation);
+        }
+        was_parked
     }
 
     /// Returns an event to the front of its line.

@@ -47,7 +47,7 @@ impl Scheduler {
 
     /// A handler mostly works on what its program's derived values read, and those will need it next.
     fn read_ahead_for_handler(&mut self, view: &mut View, id: JobId, name: &Name) {
-        let Some(program) = view.programs().get(name) else { return };
+        let Some(program) = view.program(name) else { return };
         let derived = program.manifest.derived.iter().take(FEW_TO_GUESS_FROM);
         let cells = derived.filter_map(|derived| view.cache.find(&DocId::derived(name, derived)));
         let is_small = |ix: &CellIx| {

@@ -53,7 +53,7 @@ impl Space {
         self.deriver().note_for_builds(hidden);
         self.deriver().disturb_all(changed, Cause::Client);
         for (name, new) in change.programs.iter_mut().filter(|_| change.is_upgrade) {
-            *new = new.take().zip(self.view.programs().get(name)).map(|(new, old)| new.with_settings_of(old));
+            *new = new.take().zip(self.view.program(name)).map(|(new, old)| new.with_settings_of(old));
         }
         for (name, _) in &change.programs {
             self.scheduler.pardon(name);

@@ -1,5 +1,6 @@
 //! The end of a run: a handler's goes into the journal, a derived value's into the graph, and a query's to its asker.
 
+use smallvec::SmallVec;
 use tidewell_model::EventError;
 use tidewell_model::run::RunOutput;
 use tidewell_model::wave::Handled;
@@ -48,17 +49,16 @@ impl Space {
                     it.note_slow_value(&self.view, &self.scheduler, id, cell, &output.outcome, cx.now)
                 });
                 let mut job = self.scheduler.remove_job(&mut self.view, id);
-                let mut inputs = std::mem::take(&mut job.attempt.reads);
-                let value = self.view.judge(cx, cell, output.outcome, &mut inputs);
-                self.deriver().set_derived(cell, value, inputs, output.logs);
+                let value = self.view.judge(cx, cell, output.outcome, &mut job.attempt.reads);
+                self.deriver().set_derived(cell, value, &job.attempt.reads, output.logs);
                 self.view.cache.leave_trail(cell);
                 self.view.node(cell).rests_until = rest_after(&job, cx.now);
                 self.deriver().mark_clean(cell);
-                self.scheduler.hand_over(*job);
+                self.scheduler.hand_over(&mut job);
             }
             Task::Private { owner, cell } => {
                 let job = self.scheduler.remove_job(&mut self.view, id);
-                let mut inputs = Vec::new();
+                let mut inputs = SmallVec::new();
                 let value = self.view.judge(cx, cell, output.outcome, &mut inputs);
                 inputs.iter().for_each(|edge| _ = self.host(owner).try_record(edge));
                 self.scheduler[owner].attempt.remember(cell, value);
@@ -114,13 +114,15 @@ impl Space {
             })
             .flatten();
         let hops = nearer_cause.unwrap_or(event.hops);
+        let waited_until = (job.has_waited || has_run_long).then_some(cx.now);
+        let was_parked = self.scheduler.queue.on_finished(&event.program, waited_until, cpu, cx.now);
         let handled = Handled {
             seq: event.seq,
             outcome: output.outcome,
             effects: output.effects,
             logs: output.logs,
             nearer_cause,
-            was_parked: self.scheduler.queue.was_parked(&event.program, cx.now),
+            was_parked,
             lacked_room,
         };
         let mut size = handled.size() + footprint.size();
@@ -128,23 +130,20 @@ impl Space {
             // The store copies the payload into a failure, and the context into a reply.
             size += event.size();
         }
-        let (mut writes, mut changed) = (Vec::new(), Vec::new());
+        let (mut writes, mut changed) = (SmallVec::new(), SmallVec::<[_; 4]>::new());
         for write in job.attempt.writes.into_iter().filter(|_| handled.outcome.is_ok()) {
             size += write.size();
             let ix = self.view.cache.intern(&write.0);
-            changed.extend(self.journal.lay_over(&mut self.view, ix, write.1.clone(), hops));
+            if self.journal.lay_over(&mut self.view, ix, write.1.clone(), hops) {
+                changed.push(ix);
+            }
             self.graph.witness_write(&write.0, write.1.is_none(), self.view.seq() + 1);
             writes.push((ix, write.1));
         }
-        self.deriver().disturb_all(changed, Cause::Run { hops });
+        self.deriver().disturb_cells(&changed, Cause::Run { hops });
         footprint.cells().iter().take(CELLS_IN_A_TRAIL).for_each(|&ix| self.view.cache.leave_trail(ix));
         self.scheduler.charge_to_portion(&mut self.view, cx, &event, handled.effects.len() + writes.len());
         self.scheduler.note_own_sends(&self.view.lease.name, &event, &handled.effects);
-        self.scheduler.queue.on_finished(
-            &event.program,
-            (job.has_waited || has_run_long).then_some(cx.now),
-            cpu,
-        );
 
         // Direct writes are held until no run is ready.
         if job.has_waited && !self.contention.wants_or_holds_turn() {

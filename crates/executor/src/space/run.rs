@@ -1,5 +1,6 @@
 //! One step of a job: from its start or its last pause to its next pause or its end.
 
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -118,8 +119,7 @@ impl Space {
         if job.verifying {
             job.needs = node.inputs.iter().cloned().collect();
         }
-        let (program, _) = self.view.names_of(cell);
-        self.scheduler[id].attempt.programs.push(program);
+        job.attempt.programs.push(node.program.clone());
     }
 
     /// Ends a private evaluation whose value has since been found for everyone. To go on would be wrong
@@ -176,17 +176,18 @@ impl Space {
         if owner == id {
             attempt.forget_writes();
         }
-        let (hash, config, bounds) = match self.program_for(&name, &target) {
-            Ok(program) => (program.code, program.config.clone(), program.bounds.clone()),
+        let program = match self.program_for(&name, &target) {
+            Ok(program) => program.clone(),
             Err(error) => {
                 self.finish(cx, id, failed(error));
                 return Progress::Little;
             }
         };
+        let Program { config, bounds, .. } = &*program;
         if let Some(cpu_ms) = bounds.cpu_ms.filter(|_| owner == id) {
             self.scheduler[id].attempt.cpu_ms = cpu_ms;
         }
-        let Some(code) = self.scheduler.prepare(&mut self.view, cx, &engine.runner, id, hash) else {
+        let Some(code) = self.scheduler.prepare(&mut self.view, cx, &engine.runner, id, program.code) else {
             return Progress::Little;
         };
         let stand_in = self.scheduler.stands_in_for(id);
@@ -219,8 +220,7 @@ impl Space {
             Callee::Query(call) => Entry::Query(call),
         };
         let space = self.view.lease.name.clone();
-        let spec =
-            RunSpec { space: &space, program: &name, config: &config, bounds: &bounds, code: &code, entry };
+        let spec = RunSpec { space: &space, program: &name, config, bounds, code: &code, entry };
         let mut host = self.host(owner);
         let step = engine.runner.start(spec, &mut host);
         let lacks = host.lacks;
@@ -251,13 +251,14 @@ impl Space {
         Progress::Preempted
     }
 
-    fn program_for(&self, name: &Name, target: &Callee) -> Result<&Program, EventError> {
+    fn program_for(&self, name: &Name, target: &Callee) -> Result<&Rc<Program>, EventError> {
         trail::follow_program(name);
         let missing = |message| EventError::new(EventErrorCode::NoHandler, message);
         let program = Needed::ByProgram
             .get(self.view.programs(), name)
             .ok_or_else(|| missing(format!("there is no program {name:?}")))?;
-        program.config.leave_trail(Needed::ByProgram);
+        Needed::ByProgram.note_shared(&**program);
+        Needed::ByProgram.note(program.config.as_bytes());
         Needed::ByProgram.note(&*program.manifest.streams);
         if let Callee::Query(call) = target
             && !program.manifest.queries.contains(&call.name)

@@ -200,8 +200,8 @@ impl Space {
             match job.task {
                 Task::Private { owner, cell } => self.scheduler[owner].attempt.remember(cell, CYCLE.clone()),
                 Task::Derive(cell) => {
-                    let inputs = job.attempt.reads.drain(..).chain(job.needs.pop_front()).collect();
-                    self.deriver().set_derived(cell, CYCLE.clone(), inputs, Vec::new());
+                    let inputs = Vec::from_iter(job.attempt.reads.drain(..).chain(job.needs.pop_front()));
+                    self.deriver().set_derived(cell, CYCLE.clone(), &inputs, Vec::new());
                 }
                 Task::Handle(_) | Task::Answer(_) => unreachable!("no derived value waits for these"),
             }

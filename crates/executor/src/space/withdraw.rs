@@ -60,7 +60,7 @@ impl Space {
         let handled = Handled { outcome: Err(error), effects, ..run.handled };
         let size = handled.size() + footprint.size() + run.event.size();
 
-        self.journal.add(Run { footprint, writes: Vec::new(), handled, size, ..run });
+        self.journal.add(Run { footprint, writes: Default::default(), handled, size, ..run });
     }
 
     /// A run that was under way at a refusal must not make the next wave as large again.

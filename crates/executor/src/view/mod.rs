@@ -9,9 +9,11 @@ pub mod opening;
 pub mod triggers;
 mod working_set;
 
+use std::rc::Rc;
+
 use tidewell_model::hops::Hops;
 use tidewell_model::program::Program;
-use tidewell_model::{DocId, HashMap, Json, Name, Seq};
+use tidewell_model::{HashMap, Json, Name, Seq};
 
 use crate::cache::{Cache, CellIx, Edge, JobId, Node, Reader, Status};
 use crate::lease::Lease;
@@ -31,7 +33,7 @@ pub struct View {
     committed: Seq,
     opening: Option<Box<Opening>>,
     lag: Lag,
-    programs: HashMap<Name, Program>,
+    programs: HashMap<Name, Rc<Program>>,
     program_bytes: usize,
     triggers: Triggers,
 }
@@ -79,8 +81,12 @@ impl View {
         self.opening.is_none()
     }
 
-    pub fn programs(&self) -> &HashMap<Name, Program> {
+    pub fn programs(&self) -> &HashMap<Name, Rc<Program>> {
         &self.programs
+    }
+
+    pub fn program(&self, name: &Name) -> Option<&Program> {
+        self.programs.get(name).map(Rc::as_ref)
     }
 
     pub fn is_confined(&self, program: &Name) -> bool {
@@ -116,38 +122,34 @@ impl View {
     }
 
     pub fn names_of(&self, cell: CellIx) -> (Name, Name) {
-        let parts = self.cache[cell].id.derived_parts();
-        let names = parts.and_then(|(program, name)| {
-            Some((program.parse().ok()?, name.trim_start_matches('#').parse().ok()?))
-        });
-        names.expect("a node's id is made of two names")
+        self.cache[cell].names()
     }
 
-    pub fn install(&mut self, name: Name, program: Option<Program>) -> Option<Program> {
+    pub fn install(&mut self, name: Name, program: Option<Program>) -> Option<Rc<Program>> {
         self.program_bytes += program.size();
-        self.triggers.replace(&name, self.programs.get(&name), program.as_ref());
+        self.triggers.replace(&name, self.programs.get(&name).map(Rc::as_ref), program.as_ref());
         let old = match program {
-            Some(program) => self.programs.insert(name, program),
+            Some(program) => self.programs.insert(name, program.into()),
             None => self.programs.remove(&name),
         };
-        self.program_bytes -= old.size();
+        self.program_bytes -= old.as_deref().map_or(0, Size::size);
         old
     }
 
-    /// Lays a write over a document, or with `None` uncovers the stored value. Gives its id if readers must be told.
-    pub fn show(&mut self, ix: CellIx, write: Option<Option<Json>>) -> Option<DocId> {
+    /// Lays a write over a document, or with `None` uncovers the stored value. True if readers must be told.
+    pub fn show(&mut self, ix: CellIx, write: Option<Option<Json>>) -> bool {
         let pending = write.map(|value| value.map(Ok));
         let cell = &self.cache[ix];
         let stays = cell.visible() == pending.as_ref().or(cell.stored());
-        let id = cell.id.clone();
+
         self.cache.set_pending(ix, pending);
-        (!stays).then_some(id)
+        !stays
     }
 
     /// `None` for an index that is gone.
     pub fn program_of_index(&self, index: CellIx) -> Option<&Program> {
         self.cache[index].indexed_range()?;
-        self.programs().get(&self.names_of(index).0)
+        self.program(&self.names_of(index).0)
     }
 
     pub fn hops_of(&self, index: CellIx) -> Hops {

@@ -99,7 +99,7 @@ impl View {
     /// The prefixes of derived values to which the deploy of these programs would add a trigger.
     pub fn newly_followed(&self, programs: &[(Name, Option<Program>)]) -> BTreeSet<Text> {
         let added = programs.iter().flat_map(|(name, new)| {
-            let old = BTreeSet::from_iter(prefixes_of(self.programs().get(name)));
+            let old = BTreeSet::from_iter(prefixes_of(self.program(name)));
             prefixes_of(new.as_ref()).filter(move |prefix| !old.contains(prefix))
         });
         added.cloned().collect()
@@ -108,14 +108,14 @@ impl View {
     /// Those that the deploy would give more weight, as it ends their programs' confinement.
     pub fn newly_weighed(&self, programs: &[(Name, Option<Program>)]) -> BTreeSet<Text> {
         let freed = programs.iter().filter(|(name, new)| {
-            weighs(new.as_ref()) && self.programs().get(name).is_some_and(|old| !weighs(Some(old)))
+            weighs(new.as_ref()) && self.program(name).is_some_and(|old| !weighs(Some(old)))
         });
         freed.flat_map(|(_, new)| prefixes_of(new.as_ref())).cloned().collect()
     }
 
     /// The prefixes of derived values that these programs follow.
     pub fn followed_by(&self, names: &BTreeSet<Name>) -> BTreeSet<Text> {
-        names.iter().flat_map(|name| prefixes_of(self.programs().get(name))).cloned().collect()
+        names.iter().flat_map(|name| prefixes_of(self.program(name))).cloned().collect()
     }
 
     pub fn wanted_as(&self, program: &Name) -> WantedBy {

@@ -126,7 +126,7 @@ impl Publisher<'_> {
         name: Name,
         calls: Vec<(TopicId, QueryCall, Listings)>,
     ) {
-        let program = self.view.programs().get(&name).cloned();
+        let program = self.view.program(&name).cloned();
         let found = program.and_then(|program| Some((cx.code(runner, &program.code)?, program)));
         let can_run = |(_, call, _): &(_, QueryCall, _)| {
             found.iter().any(|it| it.1.manifest.queries.contains(&call.name))

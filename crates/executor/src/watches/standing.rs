@@ -77,7 +77,8 @@ impl LastResult {
             edge
         });
         let &Self { id_bytes, has_read_user, .. } = self;
-        let (programs, reads, outcome) = (vec![self.program.clone()], reads.collect(), self.outcome.clone());
+        let (programs, reads, outcome) =
+            ([self.program.clone()].into(), reads.collect(), self.outcome.clone());
         Attempt { programs, reads, id_bytes, outcome, has_read_user, ..Attempt::default() }
     }
 

@@ -149,8 +149,8 @@ impl Deriver<'_> {
     /// Gives an index's node its prefix. Writes have gone unnoted if it had another, or none.
     pub fn set_indexed_range(&mut self, index: CellIx, prefix: Option<Text>) {
         let inputs = Vec::from_iter(prefix.map(|prefix| Edge::Range(Arc::new(IdRange::under(prefix)))));
-        if self.view.node(index).inputs != inputs {
-            self.graph.set_inputs(self.view, index, inputs);
+        if *self.view.node(index).inputs != *inputs {
+            self.graph.set_inputs(self.view, index, &inputs);
             self.graph.list_unsent(self.view, index);
             self.scan_again(index);
         }

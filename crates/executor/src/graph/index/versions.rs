@@ -18,7 +18,7 @@ fn retry_note(program: &Name, index: &Name) -> DocId {
 impl Deriver<'_> {
     /// Comes after deploys, once the program has its nodes.
     pub fn renew_indexes(&mut self, program: &Name, lasting: &Lasting) {
-        for spec in Lasting::of(self.view.programs().get(program)).0 {
+        for spec in Lasting::of(self.view.program(program)).0 {
             let index = self.graph.members[&DocId::index(program, &spec.name)];
             if lasting.0.contains(&spec) {
                 self.note_for_index(index, [&retry_note(program, &spec.name)]);

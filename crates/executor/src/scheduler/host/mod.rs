@@ -25,6 +25,7 @@ use crate::cache::listing::{range_of, range_read};
 use crate::cache::span::{Span, just_above, just_below};
 use crate::cache::{Cache, CellIx, Edge, JobId, Reader, Status, Value};
 use crate::loader::Want;
+use crate::rare::Rare;
 use crate::size::Size;
 use crate::view::View;
 
@@ -52,7 +53,7 @@ pub struct RunHost<'a> {
     graph_version: u64,
     reader: Reader,
     pub attempt: &'a mut Attempt,
-    held_spans: &'a mut HeldSpans,
+    held_spans: &'a mut Rare<HeldSpans>,
     stores_inputs: bool,
     seeding: &'a Option<Seeding>,
     near: Option<(&'a dyn NearLeader, Standpoint<'a>)>,
@@ -362,7 +363,7 @@ impl Host for RunHost<'_> {
         self.attempt.indexing.iter_mut().for_each(|indexing| indexing.on_write(&id));
         self.attempt.overlay.iter_mut().for_each(|overlay| _ = overlay.unwalked.insert(id.clone()));
         if value.is_some() {
-            self.attempt.found_empty.remove(&id);
+            self.attempt.found_empty.if_used(|found_empty| found_empty.remove(&id));
         }
         self.attempt.writes.insert(id, value);
         self.attempt.write_count += 1;
