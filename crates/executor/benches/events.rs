@@ -179,6 +179,7 @@ struct Lane {
     programs: Vec<(Name, Program)>,
     shared: Vec<DocId>,
     graph: Vec<(DocId, GraphNode)>,
+    feeds: Vec<Feed>,
     dice: u64,
     events: usize,
 }
@@ -213,7 +214,7 @@ impl Lane {
         executor.learn(&Route { shard: 1, range, generation: 1, replicas, term: 1, leader: Some(ME) });
         let spaces = Vec::from_iter((0..SPACES).map(|number| name(&format!("space-{number}"))));
         leader.seqs.borrow_mut().extend(spaces.iter().map(|space| (space.clone(), 0)));
-        Self { executor, leader, spaces, programs, shared, graph, dice: 1, events: 0 }
+        Self { executor, leader, spaces, programs, shared, graph, feeds: Vec::new(), dice: 1, events: 0 }
     }
 
     fn roll(&mut self, sides: usize) -> usize {
@@ -228,6 +229,9 @@ impl Lane {
 
     fn post(&mut self, program: usize) {
         let (space, now) = (self.roll(SPACES), self.now());
+        if self.feeds.iter().any(|feed| feed.space == self.spaces[space]) {
+            self.executor.visit(now, ME, self.feeds.drain(..));
+        }
         let (space, (program, settings)) = (&self.spaces[space], &self.programs[program]);
         let event = |seq| Event {
             id: EventId::Local { space: space.clone(), seq, leadership: Default::default() },
@@ -246,10 +250,11 @@ impl Lane {
             cause: Default::default(),
         };
         let feed = self.leader.feed(space, |seq| FeedItem::Event(Arc::new(event(seq))));
-        self.executor.visit(now, ME, feed);
+        self.feeds.push(feed);
     }
 
     fn write_directly(&mut self) {
+        self.executor.visit(self.now(), ME, self.feeds.drain(..));
         let (space, doc) = (self.roll(SPACES), self.roll(SHARED));
         let (docs, programs) = (vec![(self.shared[doc].clone(), Some(value(self.dice)))], Vec::new());
         let change = |seq| Change { seq, docs, programs, skips_triggers: false, is_upgrade: false };
@@ -278,6 +283,7 @@ impl Lane {
 
     fn end_round(&mut self) {
         let now = self.now();
+        self.executor.visit(now, ME, self.feeds.drain(..));
         if now.mono.is_multiple_of(10) {
             self.executor.tick(now);
         }

@@ -66,6 +66,8 @@ pub struct Context {
     pub time: Now,
     pub caller: Caller<(SpaceId, Purpose)>,
     pub near: Near,
+    /// A stint ends where it would cut a wave.
+    pub puts_waves_off: bool,
     /// Empty between waves, but it keeps its memory.
     pub feeds: Vec<Feed>,
     pub codes: Codes,
@@ -100,6 +102,7 @@ impl Context {
             time: Now::default(),
             caller: Caller::new(config.boot, config.lane),
             near: None,
+            puts_waves_off: false,
             feeds: Vec::new(),
             codes: Codes::new(config.memory_budget / 4),
             litter: Vec::new(),

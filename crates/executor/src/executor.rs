@@ -24,6 +24,7 @@ use crate::ids::{NO_SPACE, SpaceId};
 use crate::rota::{Appetite, Rota};
 use crate::scheduler::query::{Asker, Query};
 use crate::space::Spare;
+use crate::space::schedule::Left;
 use crate::space::{Ending, Levels, Space};
 use crate::stats::Stats;
 use crate::table::Table;
@@ -56,14 +57,37 @@ struct Slot {
     successor: Option<Epoch>,
 }
 
+/// What is left of a space's time ahead of the rota.
+struct Visit {
+    id: SpaceId,
+    stints: u32,
+    time: Duration,
+    has_work: bool,
+}
+
 impl Slot {
-    /// Gives whether there may be more to do, and what its runs took.
-    fn take_stint<R: Runner>(&mut self, cx: &mut Context, engine: &mut Engine<R>) -> (bool, Duration) {
+    fn take_stints<R: Runner>(&mut self, cx: &mut Context, engine: &mut Engine<R>, visit: &mut Visit) {
+        while visit.has_work
+            && visit.stints > 0
+            && !visit.time.is_zero()
+            && self.space.demand(self.appetite).is_quick()
+        {
+            let (left, runs_took) = self.take_stint(cx, engine);
+            (visit.has_work, visit.time) = (left != Left::Nothing, visit.time.saturating_sub(runs_took));
+            if left == Left::Wave {
+                return;
+            }
+            visit.stints -= 1;
+        }
+    }
+
+    /// Gives what may be left to do, and what its runs took.
+    fn take_stint<R: Runner>(&mut self, cx: &mut Context, engine: &mut Engine<R>) -> (Left, Duration) {
         let before = engine.runner.time_spent();
-        let has_work = self.space.work(cx, engine);
+        let left = self.space.work(cx, engine);
         let runs_took = engine.runner.time_spent() - before;
         self.appetite.record(runs_took);
-        (has_work, runs_took)
+        (left, runs_took)
     }
 }
 
@@ -73,7 +97,10 @@ pub struct Executor<R: Runner> {
     engine: Engine<R>,
     ids: HashMap<Name, SpaceId>,
     slots: Table<Slot>,
-    spare: Box<Spare>,
+    /// One for each of the visits that are made together. All other work has the first.
+    spares: Vec<Spare>,
+    /// Empty between calls, but it keeps its memory.
+    visits: Vec<Visit>,
     /// Spaces that may have work, in the order of their stints.
     rota: Rota,
     to_flush: Vec<SpaceId>,
@@ -97,7 +124,8 @@ impl<R: Runner> Executor<R> {
             engine: Engine::new(runner),
             ids: HashMap::default(),
             slots: Table::default(),
-            spare: Box::default(),
+            spares: vec![Spare::default()],
+            visits: Vec::new(),
             rota: Rota::default(),
             to_flush: Vec::new(),
             timers: BTreeSet::new(),
@@ -161,27 +189,38 @@ impl<R: Runner> Executor<R> {
         Some(id)
     }
 
-    /// Takes a feed, and lets its space work at once, ahead of the rota, unless its runs are long.
-    pub fn visit(&mut self, now: Now, from: NodeId, feed: Feed) {
+    /// Takes feeds, and lets their spaces work at once, ahead of the rota, unless their runs are long.
+    ///
+    /// All of them make their runs before any cuts its wave, so that the code for each stays in the processor's caches.
+    pub fn visit(&mut self, now: Now, from: NodeId, feeds: impl Iterator<Item = Feed>) {
         self.cx.set_time(now);
-        let Some(id) = self.addressee_of(from, &feed) else { return };
-        let slot = self.slots.get_mut(id).expect("it has been opened");
-        let items = feed.items.len() as u32 + if slot.in_rota { 0 } else { SPARE_ITEMS };
-        let until = self.engine.runner.time_spent() + RUNS_PER_ITEM * items;
-        slot.space.trade(&mut self.spare, Trade::Borrow);
-        slot.space.on_feed(&mut self.cx, feed);
-        let (mut stints, mut has_work) = (0, true);
-        while has_work
-            && stints < items
-            && self.engine.runner.time_spent() < until
-            && slot.space.demand(slot.appetite).is_quick()
-        {
-            (stints, has_work) = (stints + 1, slot.take_stint(&mut self.cx, &mut self.engine).0);
+        let mut visits = std::mem::take(&mut self.visits);
+        self.cx.puts_waves_off = true;
+        for feed in feeds {
+            let Some(id) = self.addressee_of(from, &feed) else { continue };
+            if self.spares.len() <= visits.len() {
+                self.spares.push(Spare::default());
+            }
+            let slot = self.slots.get_mut(id).expect("it has been opened");
+            let stints = feed.items.len() as u32 + if slot.in_rota { 0 } else { SPARE_ITEMS };
+            slot.space.trade(&mut self.spares[visits.len()], Trade::Borrow);
+            slot.space.on_feed(&mut self.cx, feed);
+            let mut visit = Visit { id, stints, time: RUNS_PER_ITEM * stints, has_work: true };
+            slot.take_stints(&mut self.cx, &mut self.engine, &mut visit);
+            visits.push(visit);
         }
-        if has_work && !std::mem::replace(&mut slot.in_rota, true) {
-            self.rota.join(id, slot.space.demand(slot.appetite), now.mono);
+        self.cx.puts_waves_off = false;
+        for (at, mut visit) in visits.drain(..).enumerate() {
+            let Some(slot) = self.slots.get_mut(visit.id) else { continue };
+            trail::follow(slot.space.name());
+            slot.take_stints(&mut self.cx, &mut self.engine, &mut visit);
+            if visit.has_work && !std::mem::replace(&mut slot.in_rota, true) {
+                self.rota.join(visit.id, slot.space.demand(slot.appetite), now.mono);
+            }
+            slot.space.trade(&mut self.spares[at], Trade::GiveBack);
+            self.account(visit.id);
         }
-        self.account(id);
+        self.visits = visits;
     }
 
     /// Work for other threads. Each must come back through [`Self::on_errand`], in any order.
@@ -283,9 +322,9 @@ impl<R: Runner> Executor<R> {
         let Some(id) = self.rota.next() else { return self.cx.litter.pop().is_some() };
         if let Some(slot) = self.slots.get_mut(id) {
             trail::follow(slot.space.name());
-            slot.space.trade(&mut self.spare, Trade::Borrow);
-            let runs_took;
-            (slot.in_rota, runs_took) = slot.take_stint(&mut self.cx, &mut self.engine);
+            slot.space.trade(&mut self.spares[0], Trade::Borrow);
+            let (left, runs_took) = slot.take_stint(&mut self.cx, &mut self.engine);
+            slot.in_rota = left != Left::Nothing;
             self.rota.charge(runs_took);
             if slot.in_rota {
                 self.rota.join(id, slot.space.demand(slot.appetite), self.cx.now);
@@ -424,7 +463,7 @@ impl<R: Runner> Executor<R> {
     fn wake(&mut self, id: SpaceId, tell: impl FnOnce(&mut Space, &mut Context)) {
         let Some(slot) = self.slots.get_mut(id) else { return };
         trail::follow(slot.space.name());
-        slot.space.trade(&mut self.spare, Trade::Borrow);
+        slot.space.trade(&mut self.spares[0], Trade::Borrow);
         tell(&mut slot.space, &mut self.cx);
         if !std::mem::replace(&mut slot.in_rota, true) {
             self.rota.wake(id, slot.space.demand(slot.appetite), self.cx.now);
@@ -438,7 +477,7 @@ impl<R: Runner> Executor<R> {
         for run in slot.space.take_dropped_runs() {
             self.engine.take(run);
         }
-        slot.space.trade(&mut self.spare, Trade::GiveBack);
+        slot.space.trade(&mut self.spares[0], Trade::GiveBack);
         let levels = slot.space.levels();
         levels.replace(std::mem::replace(&mut slot.levels, levels), &mut self.cx);
         if slot.space.has_output() && !std::mem::replace(&mut slot.to_flush, true) {

@@ -12,6 +12,7 @@ pub trait Blank: Default + 'static {
 macro_rules! has_a_blank {
     ($part:ty) => {
         impl crate::rare::Blank for $part {
+            #[inline]
             fn blank() -> &'static Self {
                 thread_local!(static BLANK: &'static $part = Box::leak(Box::default()));
                 BLANK.with(|blank| *blank)
@@ -51,12 +52,14 @@ impl<T> Rare<T> {
 impl<T: Blank> Deref for Rare<T> {
     type Target = T;
 
+    #[inline]
     fn deref(&self) -> &T {
         self.used().unwrap_or_else(|| T::blank())
     }
 }
 
 impl<T: Blank> DerefMut for Rare<T> {
+    #[inline]
     fn deref_mut(&mut self) -> &mut T {
         self.0.get_or_insert_default()
     }

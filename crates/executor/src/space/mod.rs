@@ -25,7 +25,7 @@ mod life;
 mod loads;
 mod opening;
 mod run;
-mod schedule;
+pub mod schedule;
 mod stuck;
 mod timers;
 mod unreadable;

@@ -38,6 +38,8 @@ pub enum Progress {
     None,
     Little,
     Ran,
+    /// It has put a wave off.
+    AtWave,
     /// It has had a full time slice, or cannot go on before another space has.
     Preempted,
 }

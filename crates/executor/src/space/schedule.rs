@@ -38,19 +38,31 @@ const MAX_CLOSING: Millis = 250;
 const STINT_COST: u32 = 20;
 const RUN_COST: u32 = 8;
 
+/// What a space may have to do after a stint.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Left {
+    Nothing,
+    /// Its next step cuts one.
+    Wave,
+    Anything,
+}
+
 impl Space {
-    /// Takes one stint on the thread. True if there may be more to do.
-    pub fn work<R: Runner>(&mut self, cx: &mut Context, engine: &mut Engine<R>) -> bool {
+    /// Takes one stint on the thread.
+    pub fn work<R: Runner>(&mut self, cx: &mut Context, engine: &mut Engine<R>) -> Left {
         let mut cost = 0;
         let mut progress = Progress::Little;
-        while cost < STINT_COST && progress != Progress::None && self.view.is_open() && self.ending.is_none()
+        while cost < STINT_COST
+            && !matches!(progress, Progress::None | Progress::AtWave)
+            && self.view.is_open()
+            && self.ending.is_none()
         {
             // A place that has been given up must be free before another run asks for it.
             self.scheduler.take_dropped_runs().for_each(|run| drop(engine.take(run)));
             let before = engine.runner.time_spent();
             progress = self.step(cx, engine);
             let (step_cost, least) = match progress {
-                Progress::None | Progress::Little => (1, Duration::ZERO),
+                Progress::None | Progress::AtWave | Progress::Little => (1, Duration::ZERO),
                 Progress::Ran => (RUN_COST, SHORT_RUN),
                 Progress::Preempted => (STINT_COST, SLICE),
             };
@@ -59,7 +71,12 @@ impl Space {
             self.scheduler.charge_for_step(took, cx.now);
         }
         self.scheduler.hand_in_counts(&mut cx.stats);
-        progress != Progress::None && self.view.is_open()
+        match progress {
+            _ if !self.view.is_open() => Left::Nothing,
+            Progress::None => Left::Nothing,
+            Progress::AtWave => Left::Wave,
+            _ => Left::Anything,
+        }
     }
 
     /// A backlog of its own making does not count.
@@ -251,6 +268,9 @@ impl Space {
             && self.scheduler.pace.spent_on_reruns() < self.budget() / OTHERS_PER_RERUN
         {
             return self.rerun_next(cx, engine);
+        }
+        if cx.puts_waves_off {
+            return Progress::AtWave;
         }
         self.graph.defer_outdated();
         self.scheduler.pace.end_closing(self.budget(), cx.now);

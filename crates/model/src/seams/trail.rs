@@ -19,7 +19,7 @@ const MOST_LINES: usize = 64;
 const PLACES_PER_TRAIL: usize = 8;
 const FIRST_PLACES: usize = 1024;
 /// What a trail has fetched is still there after this many others.
-const STILL_FETCHED: u32 = 12;
+const STILL_FETCHED: u32 = 56;
 /// Where programs' memory lies on the usual systems.
 const ADDRESSES: std::ops::Range<u64> = 1 << 32..1 << 47;
 

@@ -23,6 +23,8 @@ use super::delegation::{News, Report};
 use super::leaders::{Leaders, Load};
 use super::near::{IfQuick, NearLeaders, Tap};
 
+/// So many spaces go through each stage together, so that its code is fetched once for all. See `journal/executor-path.md`.
+const VISITED_TOGETHER: usize = 8;
 /// Of a shard that moves.
 const WARMED_DOCS: usize = 8_192;
 
@@ -229,7 +231,7 @@ impl<R: Runner, S: View + Send + Sync + 'static> Lane<R, S> {
         }
     }
 
-    /// Takes one space after another from its calls to its verdict, while it is in the processor's caches. A late lane does
+    /// Takes a few spaces at a time from their calls to their verdicts, while those are in the processor's caches. A late lane does
     /// so too: only to accept an event would make it dearer, and the lane later still.
     fn visit_arrivals(&mut self, now: Now, mut is_long: impl FnMut() -> bool) {
         let Some(near) = self.near.clone() else { return };
@@ -237,11 +239,14 @@ impl<R: Runner, S: View + Send + Sync + 'static> Lane<R, S> {
             .arrivals
             .take_visit(&mut self.visited, |from, call| near.leaders.borrow_mut().receive(from, call))
         {
-            self.run_visited(now);
+            if self.visited.len() >= VISITED_TOGETHER {
+                self.run_visited(now);
+            }
             if is_long() {
                 near.leaders.borrow_mut().admission().close_round();
             }
         }
+        self.run_visited(now);
     }
 
     /// The same for a few calls that have waited. False if none has room.
@@ -257,7 +262,7 @@ impl<R: Runner, S: View + Send + Sync + 'static> Lane<R, S> {
             return self.visited.clear();
         };
         self.visited.drain(..).for_each(|space| near.take_feeds(self.me, &space, &mut self.feeds));
-        self.feeds.drain(..).for_each(|feed| executor.visit(now, self.me, feed));
+        executor.visit(now, self.me, self.feeds.drain(..));
     }
 
     /// Passes messages from the executor to the leaders, and back. True if the executor got any.
