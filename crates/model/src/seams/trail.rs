@@ -231,13 +231,6 @@ impl Needed {
         }
     }
 
-    /// For one whose keys come and go.
-    #[inline]
-    pub fn note_small_table<K, V>(self, table: &HashMap<K, V>) {
-        let bytes = (table.capacity() + 1).min(8) * size_of::<(K, V)>();
-        pointers_in(table).for_each(|end| self.note_at(end.saturating_sub(bytes), bytes + 16));
-    }
-
     fn note_at(self, address: usize, bytes: usize) {
         // An event that waits between its acceptance and its run has its trails followed more than once.
         let (which, fetches) = match self {
