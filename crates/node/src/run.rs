@@ -185,9 +185,9 @@ impl Node {
         });
 
         let serving = tokio::spawn(gateway.clone().serve(listener, self.max_connections()?, tls));
-        let membership_task = tokio::spawn(membership_task.run(switchboard.clone(), self.clock));
+        let membership_task = self.links.spawn(membership_task.run(switchboard.clone(), self.clock));
         self.links.spawn(keep_time(switchboard.clone()));
-        tokio::spawn(keep_history(switchboard.clone()));
+        self.links.spawn(keep_history(switchboard.clone()));
         // A test waits for each commit in turn, so there is nothing to gather.
         if self.fakes.is_none() {
             self.links.spawn(keep_pace(switchboard.clone(), self.clock, options.cores()));
