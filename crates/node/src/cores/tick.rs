@@ -159,8 +159,7 @@ impl Period {
                 .clamp(HIGHEST_FLOOR, LONGEST)
                 .mul_f32(rise(busy_cores, FLOOR_RISES));
             let period = period.max(floor).max(CROWDED_FLOOR.mul_f32(crowded));
-            let has_idle_cores = self.crowding.max(1.0 - idle) < CROWDED_SHARES.end;
-            self.period = if period < SHORTEST || has_idle_cores { Duration::ZERO } else { period };
+            self.period = if period < SHORTEST { Duration::ZERO } else { period };
         }
         self.period
     }
