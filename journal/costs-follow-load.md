@@ -47,7 +47,7 @@ CPU is that of the threads that an event passes. Latencies are the medians of th
 | **One thread for clients** in place of two; a pair of runs | One of four cores, 6,000 over HTTP | That thread 60 → 39 | | 9.2 → 9.7 | 25 → 25 |
 
 **The period is the largest lever,** at about 30 µs for each ms of median latency. On one machine a commit takes about 1 ms, and a longer tick would be most of the wait. Between machines the client and the follower each add a round trip
-anyway, and packets are dear. So a busy node's floor is now three times its usual commit, between 4.5 and 10 ms. Nodes of one or two cores could never keep enough cores busy to reach the longer period of a crowded machine, and now do.
+anyway, and packets are dear. So a busy node's floor is now four times what its commits take beyond their syncs, between 3 and 10 ms. Nodes of one or two cores could never keep enough cores busy to reach the longer period of a crowded machine, and now do.
 
 **Gathering** (`node/cores/gathering.rs`) holds what no commit waits for. It goes with anything else for its node, and otherwise all together, after half a period for each peer and at most 20 ms.
 One-core nodes have three events in a tick, so there was little to gather in these runs. All channels of a node's watches are now renewed at the same moment, which was not timed alone.
@@ -61,6 +61,21 @@ The price: on four cores, HTTP is capped near 25,000 requests a second, and one 
 
 **The spare follower is called in sooner** (`node/cores/commits.rs`): after twice the usual commit and 2 ms, where it was 20 to 30 ms. Half of a commit's seventeen or so hops are on the follower's machine, and a host may take any of its cores away.
 Pausing whole nodes for 25 ms showed no difference at the p99, which the paused node's own events decide. So this rests on reasoning.
+
+## By the tick, or at once
+
+Two nodes of four cores had 12,000 events a second, which kept them about half busy. A period of 0 is what the commit "Trial: seal at once while cores are idle" does at that load.
+
+| Period, ms | 0 | 2 | 3 | 4.5 | 7 | 10 |
+|---|---|---|---|---|---|---|
+| p50 | 4.2 | 5.8 | 6.8 | 8.5 | 11.2 | 14.2 |
+| p99 | 11.3 | 13.4 | 14.9 | 20.0 | 22.7 | 29.4 |
+| µs an event | 390 | 327 | 294 | 281 | 246 | 213 |
+| Switches | 4.8 | 2.2 | 1.6 | 1.3 | 0.9 | 0.6 |
+| TCP segments sent | 1.86 | 0.55 | 0.41 | 0.32 | 0.27 | 0.25 |
+
+The p99 is about 10 ms and two periods. Sealing at once has the best latency, but for 3.6 ms less than a tick of 3 it takes a third more CPU and 4.5 times the packets. At half the peak it would thus fill
+the cores that it needs idle, and between machines it would be dearer still. **So the tick stays, and is shorter:** its floor is 3 ms in place of 4.5, and the long period of a crowded machine sets in between 55 and 80% of the cores, in place of 45 and 75.
 
 ## Tried and dropped
 

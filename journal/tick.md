@@ -39,6 +39,8 @@ A tick waits an eighth of a period for lanes that are in the middle of a run, an
 
 Later the period got a floor, and lanes began to [work by the tick](rounds.md).
 
+In 0.6.0 the floor [follows the distance to the followers](costs-follow-load.md).
+
 ## The rules in 0.4.0
 
 A tick costs one sync and one write to each peer, whatever it carries. A node measures the CPU time that those take, and sets the

@@ -115,6 +115,13 @@ fn store(out: &mut DescriptorEncoder, readings: &StoreReadings) -> fmt::Result {
             &[("age_seconds", "Since the state that was last backed up", age / 1000)],
         )?;
     }
+    let round_trip = readings.round_trip.as_micros() as u64;
+    write_rows(
+        out,
+        "tick",
+        &[],
+        &[("round_trip_microseconds", "What a commit usually takes beyond its syncs", round_trip)],
+    )?;
     let sum = |of: fn(&tidewell_store::Stats) -> u64| readings.shards.iter().map(of).sum();
     let timer_wait = readings.shards.iter().map(|shard| shard.timer_wait).max().unwrap_or(0);
     let gauges = [

@@ -23,8 +23,7 @@ pub(crate) async fn keep_pace(switchboard: Arc<Switchboard>, clock: Clock, cores
         // With the roles apart, an event waits for several ticks in a row.
         if parts.duty.role == Role::Both && !length.is_zero() {
             period.crowding = crowding.at(clock.elapsed()).busy;
-            period.commit_time =
-                parts.duty.store.as_ref().map_or(Duration::ZERO, |store| store.commit_time());
+            period.round_trip = parts.duty.store.as_ref().map_or(Duration::ZERO, |store| store.round_trip());
         }
         length = period.at(clock.elapsed(), Spent { on_ticks, in_all: process_cpu_time() });
         parts.transport.set_period(length);

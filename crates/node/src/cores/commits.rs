@@ -16,7 +16,7 @@ const SYNCS_PER_TICK: u32 = 8;
 #[derive(Debug, Default)]
 pub(super) struct Commits {
     /// Both averages fall faster than they rise, so they tell the distance and the disk rather than a stall.
-    pub usual_time: Duration,
+    usual_time: Duration,
     sync_time: Duration,
     /// How many proposals each tick has under way, until it is found late.
     under_way: BTreeMap<Duration, usize>,
@@ -44,6 +44,11 @@ impl Commits {
     /// Whether one more sync in a row would add noticeably to the wait for a tick of this period.
     pub fn minds_a_sync(&self, period: Duration) -> bool {
         SYNCS_PER_TICK * self.sync_time >= period
+    }
+
+    /// What a commit usually takes beyond its syncs.
+    pub fn round_trip(&self, period: Duration) -> Duration {
+        self.usual_time.saturating_sub(self.sync_time * if self.minds_a_sync(period) { 1 } else { 2 })
     }
 
     pub fn late_at(&self) -> Option<Duration> {

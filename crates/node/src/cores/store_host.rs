@@ -381,7 +381,7 @@ impl<E: Engine> StoreHost<E> {
             delay: self.succession.health.delay(),
             is_wary: appetite != Appetite::Willing,
             is_disk_stuck: self.replicas.is_disk_stuck(),
-            commit_time: self.commits.usual_time,
+            round_trip: self.commits.round_trip(self.tick.period),
             sync_wait: self.replicas.sync_wait(),
             copy_lags: self.replicas.copy_lags(),
             has_rejoined: self.steering.has_rejoined,

@@ -75,8 +75,8 @@ pub struct StoreReadings {
     pub is_wary: bool,
     pub is_disk_stuck: bool,
     pub sync_wait: Millis,
-    /// How long the quicker ticks have lately taken to commit.
-    pub commit_time: Duration,
+    /// How long a commit has lately spent on its way to a follower and back.
+    pub round_trip: Duration,
     pub copy_lags: BTreeMap<NodeId, Millis>,
     pub recovering: u64,
     pub leaderless: u64,

@@ -98,12 +98,12 @@ const LONGEST: Duration = Duration::from_millis(10);
 /// The measure misses what a tick costs in wakings and cold caches, and spare cores may be another process's. So the period
 /// also has a floor, which rises between these numbers of busy cores. A client that waits for each answer needs fewer.
 const FLOOR_RISES: Range<f32> = 0.5..1.5;
-const HIGHEST_FLOOR: Duration = Duration::from_micros(4_500);
-/// Or so many commits' time, up to [`LONGEST`]. Where the network makes events wait anyway, shorter ticks gain them little and cost most.
-const COMMITS_PER_TICK: u32 = 3;
+const HIGHEST_FLOOR: Duration = Duration::from_millis(3);
+/// Or so many round trips to a follower, up to [`LONGEST`]. Where the network makes events wait anyway, shorter ticks gain them little and cost most.
+const ROUND_TRIPS_PER_TICK: u32 = 4;
 /// Longer rounds run in warmer caches, which saves up to a quarter of all CPU time. That is worth the wait once these shares
 /// of the cores are busy, whoever uses them, and the node itself keeps this many busy. See `journal/pages-and-lanes.md`.
-const CROWDED_SHARES: Range<f32> = 0.45..0.75;
+const CROWDED_SHARES: Range<f32> = 0.55..0.8;
 const CROWDED_CORES: Range<f32> = 1.0..1.75;
 /// For nodes of one and two cores, that is so many times less. They share them with the kernel's network.
 const SMALL_NODES: [f32; 2] = [6.0, 2.0];
@@ -122,7 +122,7 @@ pub struct Spent {
 pub struct Period {
     /// The share of the node's cores that all processes together keep busy.
     pub crowding: f32,
-    pub commit_time: Duration,
+    pub round_trip: Duration,
     cores: u32,
     period: Duration,
     /// When the window began, and what had been spent by then.
@@ -133,7 +133,7 @@ impl Period {
     pub fn new(cores: usize) -> Self {
         Self {
             crowding: 0.0,
-            commit_time: Duration::ZERO,
+            round_trip: Duration::ZERO,
             cores: cores as u32,
             period: Duration::ZERO,
             last: Default::default(),
@@ -155,7 +155,7 @@ impl Period {
             let busy_cores = on_the_rest.div_duration_f32(now - then);
             let smallness = SMALL_NODES.get(self.cores as usize - 1).unwrap_or(&1.0);
             let crowded = rise(self.crowding, CROWDED_SHARES) * rise(busy_cores * smallness, CROWDED_CORES);
-            let floor = (COMMITS_PER_TICK * self.commit_time)
+            let floor = (ROUND_TRIPS_PER_TICK * self.round_trip)
                 .clamp(HIGHEST_FLOOR, LONGEST)
                 .mul_f32(rise(busy_cores, FLOOR_RISES));
             let period = period.max(floor).max(CROWDED_FLOOR.mul_f32(crowded));
@@ -207,18 +207,18 @@ mod tests {
             let spent = Spent { on_ticks: Duration::ZERO, in_all: WINDOW.mul_f32(busy_cores) };
             (Period { crowding, ..Period::new(cores) }.at(WINDOW, spent).as_secs_f32() * 2e3).round() / 2.0
         };
-        assert_eq!([0.25, 0.6, 0.9].map(|crowding| millis(12, 3.0, crowding)), [4.5, 7.5, 15.0]);
+        assert_eq!([0.25, 0.675, 0.9].map(|crowding| millis(12, 3.0, crowding)), [3.0, 7.5, 15.0]);
         assert_eq!([12, 2, 1].map(|cores| millis(cores, 0.3, 1.0)), [0.0, 0.0, 15.0]);
     }
 
     #[test]
-    fn a_busy_node_gathers_for_longer_where_commits_are_slow() {
-        let millis = |busy_cores: f32, commit| {
+    fn a_busy_node_gathers_for_longer_where_its_followers_are_far() {
+        let millis = |busy_cores: f32, round_trip| {
             let spent = Spent { on_ticks: Duration::ZERO, in_all: WINDOW.mul_f32(busy_cores) };
-            let mut period = Period { commit_time: Duration::from_millis(commit), ..Period::new(4) };
+            let mut period = Period { round_trip: Duration::from_millis(round_trip), ..Period::new(4) };
             (period.at(WINDOW, spent).as_secs_f32() * 2e3).round() / 2.0
         };
-        assert_eq!([1, 3, 50].map(|commit| millis(2.0, commit)), [4.5, 9.0, 10.0]);
+        assert_eq!([0, 2, 50].map(|round_trip| millis(2.0, round_trip)), [3.0, 8.0, 10.0]);
         assert_eq!(millis(0.3, 50), 0.0);
     }
 

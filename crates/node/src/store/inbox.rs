@@ -101,8 +101,8 @@ impl StoreInbox {
         *self.time_in_syncs.lock()
     }
 
-    pub fn commit_time(&self) -> Duration {
-        self.readings.lock().as_ref().map_or(Duration::ZERO, |(_, readings)| readings.commit_time)
+    pub fn round_trip(&self) -> Duration {
+        self.readings.lock().as_ref().map_or(Duration::ZERO, |(_, readings)| readings.round_trip)
     }
 
     pub fn readings(&self) -> StoreReadings {
