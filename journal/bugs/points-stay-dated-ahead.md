@@ -5,6 +5,6 @@
 **How it showed.** One of three machines was down, and another's clock was 40 s ahead. A `backup --follow` that started then took the latest possible time, as the manual says.
 The recorder restarted the command every few seconds. For 24 s after the clock had been set right, each new point was still dated just after the last, up to 32 s ahead. The manual says that such points get the time at which that showed.
 
-**Likely cause,** from reading alone. `take_back_leap` leaves the dates if the points cannot all have been taken since the last sound one, at one for each interval of 20 s. Each start takes a point at once, so there were more.
+**Likely cause,** from reading alone. `take_back_leap` leaves the dates if the points cannot all have been taken since the last sound one, at two for each interval. Each start takes a point at once, so there were more.
 
 **Effect.** `restore --at` takes an older point than it could, and never a later one.
