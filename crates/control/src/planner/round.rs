@@ -36,8 +36,13 @@ impl<'a> Round<'a> {
 
     /// Those with the fewest sound copies come first, and one with a single copy takes no turn.
     pub fn repair(&mut self, waits_for_lost: bool) {
-        let mut subjects = self.free();
-        subjects.sort_by_key(|it| (it.report.caught_up.len(), !it.is_control()));
+        let (mut subjects, mut counts) = (self.free(), BTreeMap::new());
+        subjects.sort_by_cached_key(|it| {
+            // The leaders go in turn, or the first would fill all takers.
+            let nth = counts.entry((it.route.leader, it.report.caught_up.len())).or_insert(0);
+            *nth += 1;
+            (it.report.caught_up.len(), !it.is_control(), *nth)
+        });
         for subject in subjects {
             let Some(wish) = repair::repair(&subject, &self.fleet, waits_for_lost) else { continue };
             let is_urgent = subject.report.caught_up.len() <= 1 || subject.is_control();

@@ -16,9 +16,10 @@ pub(super) const FOLLOWERS_PART: f64 = 0.25;
 /// A change of an empty, idle shard takes one unit of a [`TURN`]. Each of these adds another.
 const BYTES_PER_COST: u64 = 2 << 20;
 const LOAD_PER_COST: u64 = 8;
-/// How many lost copies a store may send, and take. One copy cannot use all that events leave, and in a team two stores have all
-/// that was lost.
-const REPAIRS_AT_ONCE: [u64; 2] = [4, 2];
+/// How many lost copies a store may send or take at once, while its queues do not wait. One copy cannot use all that events
+/// leave, and in a team two stores have all that was lost.
+const REPAIRS_SENT: u64 = 4;
+const REPAIRS_TAKEN: u64 = 2;
 /// A new copy needs this many times its size on the disk, since compaction writes it again.
 const ROOM_FOR_A_REPAIR: u64 = 2;
 /// A move needs more, so that none goes back to a store that has just made room.
@@ -102,7 +103,7 @@ impl<'a> Subject<'a> {
     }
 
     /// How much of whose turn the order takes. The leader sends each newcomer its copy, and gains it as a peer.
-    fn costs(&self, order: &Order) -> (Scale, Vec<(NodeId, u64)>) {
+    fn costs(&self, fleet: &Fleet, order: &Order) -> (Scale, Vec<(NodeId, u64)>) {
         let (scale, others) = match order {
             Order::Place { members, .. } => {
                 let before = self.group.plan.as_ref().map_or(self.route, |plan| &plan.before);
@@ -113,18 +114,23 @@ impl<'a> Subject<'a> {
         };
         let cost = self.cost(scale);
         let is_repair = matches!(scale, Scale::Copies) && !self.report.lost.is_empty();
-        let [sent, taken] = if is_repair { REPAIRS_AT_ONCE.map(|it| TURN / it) } else { [TURN; 2] };
-        let leaders = self.route.leader.map(|node| (node, sent.min(cost * others.len().max(1) as u64)));
-        (scale, others.into_iter().map(|node| (node, cost.min(taken))).chain(leaders).collect())
+        let charge = |node, cost: u64, at_once| {
+            let is_shared = is_repair && fleet.store(node).appetite == Appetite::Willing;
+            (node, cost.min(if is_shared { TURN / at_once } else { TURN }))
+        };
+        let leader =
+            self.route.leader.map(|node| charge(node, cost * others.len().max(1) as u64, REPAIRS_SENT));
+        (scale, others.into_iter().map(|node| charge(node, cost, REPAIRS_TAKEN)).chain(leader).collect())
     }
 
     pub fn stores_have_turn(&self, fleet: &Fleet, order: &Order) -> bool {
-        let (scale, costs) = self.costs(order);
+        let (scale, costs) = self.costs(fleet, order);
         costs.into_iter().all(|(node, cost)| fleet.store(node).has_turn(scale, cost))
     }
 
     pub fn has_turn(&self, fleet: &Fleet, order: &Order) -> bool {
-        self.stores_have_turn(fleet, order) && (self.load() == 0 || fleet.has_turn(self.costs(order).0))
+        self.stores_have_turn(fleet, order)
+            && (self.load() == 0 || fleet.has_turn(self.costs(fleet, order).0))
     }
 
     fn take_turn(&self, fleet: &mut Fleet, (scale, costs): (Scale, Vec<(NodeId, u64)>)) {
@@ -139,7 +145,7 @@ impl<'a> Subject<'a> {
         let order = self.group.plan.as_ref().map(|plan| &plan.order);
         self.weigh(fleet, order, 1);
         if let Some(order) = order {
-            self.take_turn(fleet, self.costs(order));
+            self.take_turn(fleet, self.costs(fleet, order));
         } else if now < self.group.settles_at && self.load() > 0 {
             let costs = self.route.leader.map(|node| (node, self.cost(Scale::Leads)));
             self.take_turn(fleet, (Scale::Leads, costs.into_iter().collect()));
@@ -162,7 +168,7 @@ impl<'a> Subject<'a> {
     pub fn book(&self, fleet: &mut Fleet, order: &Order) {
         self.weigh(fleet, None, -1);
         self.weigh(fleet, Some(order), 1);
-        self.take_turn(fleet, self.costs(order));
+        self.take_turn(fleet, self.costs(fleet, order));
     }
 
     /// The leader stays if its copy does. Otherwise its successor is one that it can hand over to directly: one that votes

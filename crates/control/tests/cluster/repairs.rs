@@ -1,5 +1,6 @@
 //! Lost, stuck and crowded copies: what is copied, in which order, and what is not.
 
+use tidewell_control::Appetite;
 use tidewell_model::NodeId;
 use tidewell_model::cluster_history::{Reason, RecordKind};
 
@@ -61,6 +62,15 @@ fn repairs_take_turns_but_a_shard_with_one_copy_does_not_wait() {
     cluster.behind.extend(waiting.replicas.iter().filter(|&&it| it != dead && Some(it) != waiting.leader));
     cluster.run(2_000);
     assert!(is_in_repair(&cluster, waiting.shard));
+}
+
+#[test]
+fn a_store_whose_queues_wait_takes_part_in_one_repair_at_a_time() {
+    let mut cluster = loaded(5, 60_000);
+    cluster.appetites = cluster.members.keys().map(|&node| (node, Appetite::Sated)).collect();
+    cluster.kill(store(bystander(&cluster)).id());
+    cluster.run(20_000);
+    assert!((1..=2).contains(&cluster.shards().filter(|it| it.replicas.len() > 3).count()));
 }
 
 #[test]
