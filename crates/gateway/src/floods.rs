@@ -7,7 +7,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use tidewell_model::seniority::{Seniority, Ticket};
+use tidewell_model::seniority::{RequestTag, Seniority};
 use tidewell_model::{HashMap, Millis, Name};
 
 /// Counts fade over this time.
@@ -67,7 +67,7 @@ impl Floods {
     }
 
     /// If so, the post must be refused.
-    pub fn bars(&self, now: Millis, space: &Name, ticket: Ticket) -> bool {
+    pub fn bars(&self, now: Millis, space: &Name, ticket: RequestTag) -> bool {
         let Tally { all, spaces, seniority, .. } = &mut *self.tally.lock();
         let Some(own) = spaces.get_mut(space).map(|it| it.at(now)) else { return false };
         let is_barred = all.at(now).refused > FEW_REFUSALS
@@ -80,7 +80,7 @@ impl Floods {
         is_barred
     }
 
-    pub fn on_passed_on(&self, now: Millis, space: &Name, ticket: Ticket) {
+    pub fn on_passed_on(&self, now: Millis, space: &Name, ticket: RequestTag) {
         let advantage = self.tally.lock().seniority.advantage(ticket, now);
         // What went before the flood was known is no debt.
         self.count(now, space, |own| own.passed_on = own.passed_on.min(own.depth() * advantage) + 1.0);
@@ -91,7 +91,7 @@ impl Floods {
     }
 
     /// After any answer of the leader's. A post that its lane has taken may yet find no room in its space.
-    pub fn on_verdict(&self, now: Millis, ticket: Ticket, will_be_repeated: bool) {
+    pub fn on_verdict(&self, now: Millis, ticket: RequestTag, will_be_repeated: bool) {
         let seniority = &mut self.tally.lock().seniority;
         if will_be_repeated { seniority.on_refusal(ticket, now) } else { seniority.on_success(ticket) }
     }
@@ -121,8 +121,8 @@ impl Floods {
 mod tests {
     use super::*;
 
-    fn ticket(number: u64) -> Ticket {
-        Ticket::new(number, "user", None)
+    fn ticket(number: u64) -> RequestTag {
+        RequestTag::new(number, "user", None)
     }
 
     #[test]

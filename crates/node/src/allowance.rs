@@ -23,7 +23,7 @@ const CALM_LOAD: f32 = 0.125;
 /// The allocator's smallest unit.
 const SLICE_KIB: c_long = 64;
 
-pub(crate) struct Allowance {
+pub(crate) struct MemoryBound {
     busy_budget: usize,
     calm_budget: usize,
     cores: usize,
@@ -32,7 +32,7 @@ pub(crate) struct Allowance {
     usual: Option<Paging>,
 }
 
-impl Allowance {
+impl MemoryBound {
     pub fn new(busy_budget: usize, calm_budget: usize, cores: usize) -> Self {
         Self { busy_budget, calm_budget, cores, load: 0.0, usual: None }
     }
@@ -111,7 +111,7 @@ mod tests {
     #[test]
     fn a_peak_is_given_back_beyond_the_allowance_and_huge_pages_return_once_the_node_has_shrunk() {
         let forbids_huge_pages = || transparent_huge_pages_are_disabled().unwrap();
-        let (mut allowance, forbade_them) = (Allowance::new(200 * MIB, 100 * MIB, 4), forbids_huge_pages());
+        let (mut allowance, forbade_them) = (MemoryBound::new(200 * MIB, 100 * MIB, 4), forbids_huge_pages());
         let mut drops_spares = |mib, busy_cores: u32| {
             let mut drops = false;
             allowance.look(mib * MIB, busy_cores * LOOK, || drops = true);

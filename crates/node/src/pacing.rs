@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewell_model::cluster::Role;
 
 use crate::clock::Clock;
-use crate::cores::tick::{Period, Spent};
+use crate::cores::tick::{Spent, TickSizer};
 use crate::crowding::Crowding;
 use crate::switchboard::Switchboard;
 use crate::usage::process_cpu_time;
@@ -14,7 +14,7 @@ use crate::usage::process_cpu_time;
 /// Never ends.
 pub(crate) async fn keep_pace(switchboard: Arc<Switchboard>, clock: Clock, cores: usize) {
     let parts = switchboard.parts();
-    let (mut ticks, mut period) = (parts.transport.ticks(), Period::new(cores));
+    let (mut ticks, mut period) = (parts.transport.ticks(), TickSizer::new(cores));
     let (mut crowding, mut length) = (Crowding::over(Duration::from_millis(250)), Duration::ZERO);
     loop {
         ticks.tick().await;

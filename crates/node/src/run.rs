@@ -19,7 +19,7 @@ use tokio::net::TcpSocket;
 use tokio::runtime::{Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::allowance::Allowance;
+use crate::allowance::MemoryBound;
 use crate::backend::NodeBackend;
 use crate::clients::Clients;
 use crate::clock::Clock;
@@ -345,7 +345,7 @@ impl Node {
         // The rest of an executor's is for paused runs, which come with a backlog.
         let for_code = self.options.code_memory.as_u64() as usize;
         let (caches, sandbox) = (for_store + for_executor / 2 + for_executor / 8 + for_code, sandbox.clone());
-        Allowance::new(for_store + for_executor + for_code, caches, self.options.cores()).enforce(
+        MemoryBound::new(for_store + for_executor + for_code, caches, self.options.cores()).enforce(
             move || {
                 drop_spare_buffers.iter().for_each(|drop_them| drop_them());
                 sandbox.drop_spare_machines();

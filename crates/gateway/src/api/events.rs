@@ -12,7 +12,7 @@ use hyper::StatusCode;
 use tidewell_model::event::EventStatus;
 use tidewell_model::program::check_open_to_clients;
 use tidewell_model::request::{Request, Response};
-use tidewell_model::seniority::Ticket;
+use tidewell_model::seniority::RequestTag;
 use tidewell_model::{ApiError, Cause, ErrorCode, Json, Millis, ShownCause, Text, limits};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
@@ -45,7 +45,7 @@ pub async fn post(scope: &Scope<'_>, program: &str, stream: &str, body: &mut Upl
     let user = scope.claims.user_name().clone();
     let wait = millis(wait.unwrap_or_default().min(FIRST_SLICE));
     let cause = scope.headers.traceparent.get().ok().flatten().map_or(Cause::NONE, Cause::traced);
-    let ticket = Ticket::new(scope.space.space_hash(), &user, key.as_deref());
+    let ticket = RequestTag::new(scope.space.space_hash(), &user, key.as_deref());
     let request = Request::Post { program, stream, payload, user, key, wait, cause };
     let mut status = event_status(
         ask_unless_flooding(scope, request, ticket).await.inspect_err(crate::rest::note_error)?,
@@ -65,7 +65,11 @@ pub async fn post(scope: &Scope<'_>, program: &str, stream: &str, body: &mut Upl
     Ok(status_reply(code, &as_disclosed(scope, status), None))
 }
 
-async fn ask_unless_flooding(scope: &Scope<'_>, post: Request, ticket: Ticket) -> Result<Response, ApiError> {
+async fn ask_unless_flooding(
+    scope: &Scope<'_>,
+    post: Request,
+    ticket: RequestTag,
+) -> Result<Response, ApiError> {
     let (floods, clock) = (&scope.gateway.floods, || scope.gateway.backend.mono());
     if let Some(now) = floods.now_if_any(clock) {
         if floods.bars(now, &scope.space, ticket) {

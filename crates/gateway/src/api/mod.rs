@@ -40,7 +40,7 @@ use serde::Serialize;
 use serde_json::json;
 use tidewell_model::backup::PinnedRead;
 use tidewell_model::load::Page;
-use tidewell_model::seniority::Ticket;
+use tidewell_model::seniority::RequestTag;
 use tidewell_model::{ApiError, ErrorCode, Json, Name, Now};
 use tokio::time::Instant;
 
@@ -117,7 +117,7 @@ pub fn turns_away(gateway: &Gateway, claims: &Claims, head: &Head<'_>) -> bool {
     };
     let is_barred = name(space).is_ok_and(|space| {
         let ticket =
-            Ticket::new(space.space_hash(), claims.user_name(), head.headers.key.get().ok().flatten());
+            RequestTag::new(space.space_hash(), claims.user_name(), head.headers.key.get().ok().flatten());
         claims.require_space(&space).is_ok() && gateway.floods.bars(now, &space, ticket)
     });
     if is_barred {

@@ -37,7 +37,7 @@ struct Waiting {
     _place: oneshot::Sender<()>,
 }
 
-pub enum Turn<'a> {
+pub enum Admitted<'a> {
     /// The topic makes the call for these, of which it is one.
     Own(SemaphorePermit<'a>, Vec<Member>),
     TakenAlong,
@@ -57,7 +57,7 @@ impl CallLine {
     }
 
     /// `None` once `limit` has passed.
-    pub async fn take_turn(&self, member: Member, terms: Terms, limit: &mut Instant) -> Option<Turn<'_>> {
+    pub async fn take_turn(&self, member: Member, terms: Terms, limit: &mut Instant) -> Option<Admitted<'_>> {
         let (key, (_place, taken_along)) = ((terms, member.id), oneshot::channel());
         self.waiting.lock().insert(key, Waiting { member, _place });
         let permit = self.wait(limit, async {
@@ -70,8 +70,8 @@ impl CallLine {
             }
         });
         let permit = permit.await.flatten();
-        let Some(first) = self.waiting.lock().remove(&key) else { return Some(Turn::TakenAlong) };
-        Some(Turn::Own(permit?, self.gather(first.member, terms)))
+        let Some(first) = self.waiting.lock().remove(&key) else { return Some(Admitted::TakenAlong) };
+        Some(Admitted::Own(permit?, self.gather(first.member, terms)))
     }
 
     /// Together they have no more targets than one watch may have.

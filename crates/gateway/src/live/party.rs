@@ -20,7 +20,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::hub::Errand;
-use super::line::{CallLine, Member, Terms, Turn};
+use super::line::{Admitted, CallLine, Member, Terms};
 use super::topic::{Entry, ReaderId, too_large};
 use super::{PATIENCE, out_of_touch};
 use crate::Gateway;
@@ -94,7 +94,7 @@ pub async fn call_in_turn(
     loop {
         let (outcome, told) = oneshot::channel();
         let member = Member { id: errand.id, targets: errand.targets.clone(), outcome };
-        if let Turn::Own(turn, party) = line.take_turn(member, terms, limit).await? {
+        if let Admitted::Own(turn, party) = line.take_turn(member, terms, limit).await? {
             let call = call_for(gateway, &errand.space, need, terms, party, line);
             let mut call = pin!(timeout_at(*limit, call));
             let longest_turn = if need == Need::DerivedValues { DERIVED_TURN } else { PATIENCE };

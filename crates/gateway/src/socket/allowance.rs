@@ -20,7 +20,7 @@ const ANSWER_BYTES: usize = 192;
 const UNPAID_REFUSALS: usize = 96;
 
 #[derive(Clone)]
-pub struct Allowance<'a> {
+pub struct SocketCredit<'a> {
     memory: &'a BodyMemory,
     free: Arc<Semaphore>,
     /// Each refusal for which there was no room has a weak reference.
@@ -34,7 +34,7 @@ pub enum Paid {
     BySpace(Charge),
 }
 
-impl<'a> Allowance<'a> {
+impl<'a> SocketCredit<'a> {
     pub fn new(memory: &'a BodyMemory) -> Self {
         Self { memory, free: Arc::new(Semaphore::new(ALLOWANCE_BYTES)), tenant: None, debts: Arc::default() }
     }

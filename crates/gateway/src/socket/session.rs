@@ -15,7 +15,7 @@ use tidewell_model::request::QueryCall;
 use tidewell_model::watch::Target;
 use tidewell_model::{ApiError, ErrorCode, Name, Tenant, Text};
 
-use super::allowance::{Allowance, Paid};
+use super::allowance::{Paid, SocketCredit};
 use super::wire::{self, OwnedHead, Parsed, Wish};
 use crate::api::queries::require_query;
 use crate::auth::{Claims, unauthorized};
@@ -124,7 +124,7 @@ pub struct Session<'a> {
     token: Option<Arc<Claims>>,
     disclosure: LatestDisclosure,
     requests: Running<'a, Bytes, Paid>,
-    allowance: Allowance<'a>,
+    allowance: SocketCredit<'a>,
     watches: Running<'a, (Source, Result<Bytes, ApiError>), (Watched, Reach)>,
     /// The first watch that the token has yet to admit. No update goes out while there is one.
     unadmitted: Option<u64>,
@@ -147,7 +147,7 @@ impl<'a> Session<'a> {
             token: None,
             disclosure: LatestDisclosure::default(),
             requests,
-            allowance: Allowance::new(&gateway.memory),
+            allowance: SocketCredit::new(&gateway.memory),
             watches,
             unadmitted: None,
             answers,
@@ -351,7 +351,7 @@ impl<'a> Session<'a> {
     pub fn run_requests(&mut self, context: &mut Context<'_>) {
         self.admit_watches(context);
         while let Some((_, paid, answer)) = self.requests.next_finished(context) {
-            self.answers.push_back(Allowance::pass_on(paid, answer));
+            self.answers.push_back(SocketCredit::pass_on(paid, answer));
         }
     }
 

@@ -18,9 +18,9 @@ const PLACES_IN_A_ROW: usize = 8;
 
 /// Names a request across its tries. Those of a user's that have no key count as one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Ticket(u64);
+pub struct RequestTag(u64);
 
-impl Ticket {
+impl RequestTag {
     pub fn new(space: SpaceHash, user: &str, key: Option<&str>) -> Self {
         let of_user = xxh3_64_with_seed(user.as_bytes(), space);
         Self(key.map_or(of_user, |key| xxh3_64_with_seed(key.as_bytes(), of_user)))
@@ -52,18 +52,18 @@ pub struct Seniority {
 }
 
 impl Seniority {
-    fn waited(&self, ticket: Ticket, now: Millis) -> Millis {
+    fn waited(&self, ticket: RequestTag, now: Millis) -> Millis {
         let own = self.rows.get(ticket.row()).into_iter().flatten().find(|[tag, ..]| *tag == ticket.tag());
         own.filter(|[.., last]| since(*last, now) < ABSENCE).map_or(0, |[_, first, _]| since(*first, now))
     }
 
     /// What to multiply the request's limit by.
-    pub fn advantage(&self, ticket: Ticket, now: Millis) -> f32 {
+    pub fn advantage(&self, ticket: RequestTag, now: Millis) -> f32 {
         1.0 + self.waited(ticket, now) as f32 / DOUBLING as f32
     }
 
     /// A newcomer always gets a place: that of the request which has been away longest, less the time that it has been trying.
-    pub fn on_refusal(&mut self, ticket: Ticket, now: Millis) {
+    pub fn on_refusal(&mut self, ticket: RequestTag, now: Millis) {
         self.tick(now);
         if self.rows.is_empty() {
             self.rows = vec![[[0; 3]; PLACES_IN_A_ROW]; ROWS];
@@ -79,7 +79,7 @@ impl Seniority {
         *place = [ticket.tag(), first as u32, now as u32];
     }
 
-    pub fn on_success(&mut self, ticket: Ticket) {
+    pub fn on_success(&mut self, ticket: RequestTag) {
         let places = self.rows.get_mut(ticket.row()).into_iter().flatten();
         places.filter(|[tag, ..]| *tag == ticket.tag()).for_each(|place| *place = [0; 3]);
     }
@@ -98,9 +98,9 @@ mod tests {
     #[test]
     fn a_request_gains_standing_amid_a_flood_that_never_returns_and_loses_it_by_success_or_absence() {
         let mut seniority = Seniority::default();
-        let [patient, absent] = ["patient", "absent"].map(|key| Ticket::new(0, "user", Some(key)));
+        let [patient, absent] = ["patient", "absent"].map(|key| RequestTag::new(0, "user", Some(key)));
         for now in 0..=60_000 {
-            (0..20).for_each(|n| seniority.on_refusal(Ticket::new(20 * now + n, "flood", None), now));
+            (0..20).for_each(|n| seniority.on_refusal(RequestTag::new(20 * now + n, "flood", None), now));
             if now >= 20_500 && now % 5_000 == 500 {
                 [patient, absent].into_iter().for_each(|ticket| seniority.on_refusal(ticket, now));
             }

@@ -119,7 +119,7 @@ pub struct Spent {
 
 /// Sizes the period by what ticks have lately cost.
 #[derive(Debug)]
-pub struct Period {
+pub struct TickSizer {
     /// The share of the node's cores that all processes together keep busy.
     pub crowding: f32,
     pub round_trip: Duration,
@@ -129,7 +129,7 @@ pub struct Period {
     last: (Duration, Spent),
 }
 
-impl Period {
+impl TickSizer {
     pub fn new(cores: usize) -> Self {
         Self {
             crowding: 0.0,
@@ -177,7 +177,7 @@ mod tests {
     /// The period that a node of four cores settles on, if other work takes `busy` of them, each tick costs `cost`, and
     /// proposals come `gap` apart.
     fn settled(busy: u32, cost: Duration, gap: Duration) -> Duration {
-        let (mut sizer, mut period, mut on_ticks) = (Period::new(4), Duration::ZERO, Duration::ZERO);
+        let (mut sizer, mut period, mut on_ticks) = (TickSizer::new(4), Duration::ZERO, Duration::ZERO);
         for window in 1..100 {
             on_ticks += cost.mul_f32(WINDOW.div_duration_f32(period.max(gap)));
             period = sizer.at(window * WINDOW, Spent { on_ticks, in_all: on_ticks + busy * window * WINDOW });
@@ -205,7 +205,8 @@ mod tests {
     fn a_node_gathers_for_longer_only_if_it_is_busy_itself_and_its_cores_are_crowded() {
         let millis = |cores, busy_cores: f32, crowding| {
             let spent = Spent { on_ticks: Duration::ZERO, in_all: WINDOW.mul_f32(busy_cores) };
-            (Period { crowding, ..Period::new(cores) }.at(WINDOW, spent).as_secs_f32() * 2e3).round() / 2.0
+            (TickSizer { crowding, ..TickSizer::new(cores) }.at(WINDOW, spent).as_secs_f32() * 2e3).round()
+                / 2.0
         };
         assert_eq!([0.25, 0.675, 0.9].map(|crowding| millis(12, 3.0, crowding)), [3.0, 7.5, 15.0]);
         assert_eq!([12, 2, 1].map(|cores| millis(cores, 0.3, 1.0)), [0.0, 0.0, 15.0]);
@@ -215,7 +216,7 @@ mod tests {
     fn a_busy_node_gathers_for_longer_where_its_followers_are_far() {
         let millis = |busy_cores: f32, round_trip| {
             let spent = Spent { on_ticks: Duration::ZERO, in_all: WINDOW.mul_f32(busy_cores) };
-            let mut period = Period { round_trip: Duration::from_millis(round_trip), ..Period::new(4) };
+            let mut period = TickSizer { round_trip: Duration::from_millis(round_trip), ..TickSizer::new(4) };
             (period.at(WINDOW, spent).as_secs_f32() * 2e3).round() / 2.0
         };
         assert_eq!([0, 2, 50].map(|round_trip| millis(2.0, round_trip)), [3.0, 8.0, 10.0]);

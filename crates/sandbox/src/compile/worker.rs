@@ -59,21 +59,21 @@ struct State {
 
 impl Workers {
     /// Waits until fewer than `MAX_WORKERS` sources are being compiled.
-    pub fn turn(&self) -> Turn<'_> {
+    pub fn turn(&self) -> BorrowedWorker<'_> {
         let mut state = self.state.lock();
         self.freed.wait_while(&mut state, |state| state.busy == MAX_WORKERS);
         state.busy += 1;
         state.idle.retain_mut(|worker| matches!(worker.0.try_wait(), Ok(None)));
-        Turn { workers: self, worker: state.idle.pop() }
+        BorrowedWorker { workers: self, worker: state.idle.pop() }
     }
 }
 
-pub struct Turn<'a> {
+pub struct BorrowedWorker<'a> {
     workers: &'a Workers,
     worker: Option<Worker>,
 }
 
-impl Turn<'_> {
+impl BorrowedWorker<'_> {
     pub fn strip(&mut self, source: &str) -> Result<Stripped, CompileError> {
         self.ask(&Request::Strip(source.into()))?
     }
@@ -92,7 +92,7 @@ impl Turn<'_> {
     }
 }
 
-impl Drop for Turn<'_> {
+impl Drop for BorrowedWorker<'_> {
     fn drop(&mut self) {
         let mut state = self.workers.state.lock();
         state.busy -= 1;

@@ -8,7 +8,7 @@ use tidewell_model::request::Request;
 use tidewell_model::trail::Needed;
 use tidewell_model::{HashMap, Millis, Name, mark};
 
-use super::queue::{Claim, Class};
+use super::queue::{Class, Entitlement};
 use super::window::Held;
 use super::{Finished, Micros};
 
@@ -149,7 +149,7 @@ impl Accounts {
     }
 
     /// A call that `is_free` would get in whatever its class, and costs no credit.
-    pub fn on_call(&mut self, space: &Name, weight: usize, is_free: bool) -> (Claim, &mut Account) {
+    pub fn on_call(&mut self, space: &Name, weight: usize, is_free: bool) -> (Entitlement, &mut Account) {
         let (clocks, trusts_since) = ((self.now, self.calm_clock), self.trusts_since);
         let account = self.of(space);
         let last = std::mem::replace(&mut account.called_at, clocks);
@@ -168,7 +168,7 @@ impl Accounts {
         let depth = rate * DEPTH + LEAST_DEPTH;
         account.credit = (account.credit + rate * passed).min(depth);
         if trusts_since.is_some_and(|since| account.opened_at >= since) {
-            return (Claim { class: Class::Usual, lead: LEAD as Millis, used: account.used }, account);
+            return (Entitlement { class: Class::Usual, lead: LEAD as Millis, used: account.used }, account);
         }
         let class = if account.credit >= 1.0 { Class::Usual } else { Class::Excess };
         if is_free {
@@ -176,7 +176,7 @@ impl Accounts {
         } else if class == Class::Usual {
             account.credit = (account.credit - weight as f32).max(-depth);
         }
-        (Claim { class, lead: (LEAD * account.credit / depth) as Millis, used: account.used }, account)
+        (Entitlement { class, lead: (LEAD * account.credit / depth) as Millis, used: account.used }, account)
     }
 
     pub fn on_admitted(&mut self, space: &Name, weight: usize) {

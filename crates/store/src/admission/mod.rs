@@ -22,7 +22,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewell_model::request::Request;
-pub(crate) use tidewell_model::seniority::{Seniority, Ticket};
+pub(crate) use tidewell_model::seniority::{RequestTag, Seniority};
 use tidewell_model::storage::HashRange;
 use tidewell_model::wave::Effort;
 use tidewell_model::{ApiError, Message, Millis, Name, NodeId, SpaceHash, mark};
@@ -30,11 +30,11 @@ use tidewell_model::{ApiError, Message, Millis, Name, NodeId, SpaceHash, mark};
 use self::accounts::Accounts;
 use self::backlogs::Backlogs;
 pub use self::queue::Arrival;
-use self::queue::{Claim, Class, Proof, Queue, Waiting};
+use self::queue::{Class, Entitlement, Proof, Queue, Waiting};
 use self::spare::Spare;
 use self::surge::Surge;
 use self::weight::weight_of;
-use self::window::Window;
+use self::window::WorkLimit;
 
 /// CPU time. That of runs is measured, and the store's own is estimated.
 type Micros = u64;
@@ -76,7 +76,7 @@ pub struct Admission {
     /// Those of spaces' webhooks, and of forgeries.
     signed: Accounts,
     forged: Accounts,
-    window: Window,
+    window: WorkLimit,
     surge: Surge,
     spare: Spare,
     backlogs: Backlogs,
@@ -154,7 +154,7 @@ impl Admission {
                 return Some(call);
             }
             let waiting = Waiting { call, weight, cost: weight as Micros, since: now, advantage: 1.0 };
-            self.bulk.push(waiting, Claim::default(), 1.0);
+            self.bulk.push(waiting, Entitlement::default(), 1.0);
             return None;
         }
         let is_free = self.is_empty() && self.surge.is_calm(now) && !self.window.is_full();
@@ -387,7 +387,7 @@ impl Admission {
     }
 
     /// A request has asked for room in such a space.
-    pub(crate) fn on_verdict(&mut self, space: &Name, ticket: Ticket, is_admitted: bool) {
+    pub(crate) fn on_verdict(&mut self, space: &Name, ticket: RequestTag, is_admitted: bool) {
         if is_admitted {
             return self.seniority.on_success(ticket);
         }
@@ -412,13 +412,13 @@ impl Arrival {
         matches!(self.request, Request::Post { .. } | Request::Hook(_) | Request::Commit(_))
     }
 
-    fn ticket(&self) -> Option<Ticket> {
+    fn ticket(&self) -> Option<RequestTag> {
         let (user, key) = match &self.request {
             Request::Post { user, key, .. } => (user, key),
             Request::Commit(commit) => (&commit.user, &commit.key),
             _ => return None,
         };
-        Some(Ticket::new(self.space.space_hash(), user, key.as_deref()))
+        Some(RequestTag::new(self.space.space_hash(), user, key.as_deref()))
     }
 }
 

@@ -71,7 +71,7 @@ pub enum Class {
 
 /// What a space's account says of its newest call.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Claim {
+pub struct Entitlement {
     pub class: Class,
     /// How much older its usual calls count.
     pub lead: Millis,
@@ -90,7 +90,7 @@ pub struct Waiting {
 }
 
 /// A place in its class's order, and a rising number.
-type Turn = (i64, u64);
+type QueuePlace = (i64, u64);
 
 #[derive(Debug, Default)]
 struct SpaceQueue {
@@ -100,7 +100,7 @@ struct SpaceQueue {
     weight: usize,
     lead: Millis,
     used: Micros,
-    turn: (Class, Turn),
+    turn: (Class, QueuePlace),
     /// When it last had to wait for its shard's log.
     parked_at: Option<Millis>,
 }
@@ -124,7 +124,7 @@ impl SpaceQueue {
 pub struct Queue {
     lines: HashMap<LineId, SpaceQueue>,
     /// Each line is in its class's, unless it is parked until its shard's log has caught up.
-    turns: [BTreeMap<Turn, LineId>; 2],
+    turns: [BTreeMap<QueuePlace, LineId>; 2],
     parked: Vec<LineId>,
     /// The lines whose first calls had waited for all of `BURST_WAIT` at the last sweep.
     overdue: VecDeque<LineId>,
@@ -156,7 +156,7 @@ impl Queue {
     }
 
     /// A usual call leaves that right to the first of its space that lacks it.
-    pub fn push(&mut self, waiting: Waiting, claim: Claim, by_age: f32) {
+    pub fn push(&mut self, waiting: Waiting, claim: Entitlement, by_age: f32) {
         let (id, is_usual) = (waiting.call.line(), claim.class == Class::Usual);
         // A space may hold no more than is still free, so there is always room for another.
         let held = self.lines.get(&id).map_or(0, |line| line.weight);

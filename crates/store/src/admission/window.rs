@@ -49,7 +49,7 @@ struct Sum {
 }
 
 #[derive(Debug, Default)]
-pub struct Window {
+pub struct WorkLimit {
     size: Micros,
     is_surging: bool,
     epoch: u64,
@@ -71,7 +71,7 @@ pub struct Window {
     last_cost: Micros,
 }
 
-impl Window {
+impl WorkLimit {
     pub fn update(&mut self, now: Millis, is_wanted: bool, is_surging: bool) {
         self.is_surging = is_surging;
         let epochs = (now / EPOCH).saturating_sub(self.epoch);

@@ -17,7 +17,7 @@ use tidewell_node::cores::leaders::Load;
 use tidewell_node::cores::store_host::{Config, StoreHost};
 use tidewell_node::cores::store_work::Work;
 use tidewell_node::cores::succession::Warmup;
-use tidewell_node::cores::tick::{Period, Spent};
+use tidewell_node::cores::tick::{Spent, TickSizer};
 use tidewell_node::cores::vitals::Vitals;
 use tidewell_replica::memory::{MemoryEngine, MemorySnapshot};
 use tidewell_replica::{SnapshotJob, WriteError};
@@ -57,7 +57,7 @@ pub struct SimStore {
     begun: u64,
     last_sync_at: Millis,
     copying: Copying,
-    period: Period,
+    period: TickSizer,
     /// What its syncs are taken to have cost.
     spent: Duration,
     /// `None` until there is a map.
@@ -97,7 +97,7 @@ impl SimStore {
             begun: 0,
             last_sync_at: 0,
             copying: Copying::default(),
-            period: Period::new(1),
+            period: TickSizer::new(1),
             spent: Duration::ZERO,
             readings_at: None,
         }

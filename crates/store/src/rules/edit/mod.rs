@@ -24,7 +24,7 @@ use self::parts::TendsAllRows;
 pub use self::writes::Writes;
 use super::effects::outbox::Outgoing;
 use super::{Cache, CountFor, Overdraft, Unwritten};
-use crate::admission::{Finished, Seniority, Ticket};
+use crate::admission::{Finished, RequestTag, Seniority};
 use crate::format::rows::RequestKey;
 use crate::format::{Family, Header, KeyPart, Reader, Row};
 use crate::known_keys::{KeyTime, KnownKeys};
@@ -150,7 +150,7 @@ pub struct Gathered {
     pub repeat_feed: bool,
     pub nudge: bool,
     /// The request that has asked for room in an overloaded space.
-    pub applicant: Option<Ticket>,
+    pub applicant: Option<RequestTag>,
     pub needs_count: Option<CountFor>,
     pub overdraft: Overdraft,
     pub(super) has_asked_for_room: bool,

@@ -17,7 +17,7 @@ use tidewell_model::wave::WaveFate;
 use tidewell_model::{DocId, Epoch, Leadership, Millis, Name, Seq, UnixMs};
 
 use super::{Edit, Gathered, Lent};
-use crate::admission::Ticket;
+use crate::admission::RequestTag;
 use crate::executors::Lessee;
 use crate::format::rows::{Installed, OutboxEnds, RequestKey, Size};
 use crate::format::usage::UsagePart;
@@ -87,7 +87,7 @@ parts! {
         cache tallies_mut: Tallies = tallies;
         gathered accepted_mut: Unwritten = accepted;
         gathered accepted_bytes_mut: usize = accepted_bytes;
-        gathered applicant_mut: Option<Ticket> = applicant;
+        gathered applicant_mut: Option<RequestTag> = applicant;
         gathered items_mut: Vec<FeedItem> = items;
         gathered taken_mut: SmallVec<[Seq; 2]> = taken;
     }

@@ -13,7 +13,7 @@ use tidewell_model::{ErrorCode, HashMap, Millis, Name, Seq, Text, UnixMs, limits
 use super::queue::Events;
 use super::queue::decode_event;
 use super::senders::EffectTally;
-use crate::admission::Ticket;
+use crate::admission::RequestTag;
 use crate::format::rows::EVENTS;
 use crate::format::{Span, number_in};
 use crate::part;
@@ -180,7 +180,7 @@ impl Edit<'_, part::Queue> {
         key: Option<&Text>,
     ) -> Result<()> {
         let bound = self.setting.backlog_bound.map(|bound| {
-            let ticket = Ticket::new(self.space().space_hash(), user, key.map(|key| &**key));
+            let ticket = RequestTag::new(self.space().space_hash(), user, key.map(|key| &**key));
             *self.gathered.applicant_mut() = Some(ticket);
             (bound * self.setting.seniority.advantage(ticket, self.setting.now.mono)).ceil() as u64
         });
