@@ -20,6 +20,8 @@ use crate::{FULL_ENTRY_BYTES, Packer, Part};
 /// Room for the rows of a few events.
 const FIRST_BYTES: usize = 4096;
 const FIRST_ROWS: usize = 28;
+/// About what one event writes.
+const ROWS_PER_SPACE: usize = 6;
 const MOST_FIRST_BYTES: usize = 64 * FIRST_BYTES;
 const MOST_FIRST_ROWS: usize = 64 * FIRST_ROWS;
 
@@ -95,7 +97,8 @@ struct Open {
 impl Open {
     fn with_capacity(bytes: usize, rows: usize) -> Self {
         let (slots, by_key) = (Vec::with_capacity(rows), HashTable::with_capacity(rows));
-        let index = Index { slots, by_key, by_space: HashMap::default() };
+        let by_space = HashMap::with_capacity_and_hasher(rows / ROWS_PER_SPACE, Default::default());
+        let index = Index { slots, by_key, by_space };
         Self { writer: RowWriter::with_capacity(bytes), index, has_dead_rows: false }
     }
 

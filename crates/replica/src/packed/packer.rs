@@ -12,56 +12,83 @@ use crate::command::{Row, Rows, table_number};
 
 /// A shorter value has next to nothing that repeats.
 const LEAST_COMPRESSED_BYTES: usize = 192;
+/// About what a space writes for one event.
+const BYTES_PER_SPACE: usize = 1_024;
+/// The most that an entry's kind and two lengths take.
+const HEAD_BYTES: usize = 21;
+const KEPT_BYTES: usize = 128 << 10;
 
 /// One for each thread that writes rows.
 pub struct Packer {
-    table: CompressTable,
+    /// One is cleared for each value, so the short ones have a smaller.
+    tables: [CompressTable; 2],
+    /// These two keep their memory.
+    part: Vec<u8>,
+    compressed: Vec<u8>,
 }
 
 impl Default for Packer {
     fn default() -> Self {
-        Self { table: CompressTable::large() }
+        Self {
+            tables: [CompressTable::small(), CompressTable::large()],
+            part: Vec::new(),
+            compressed: Vec::new(),
+        }
     }
 }
 
 impl Packer {
     pub(crate) fn pack(&mut self, rows: &[u8]) -> Bytes {
-        let (mut part, mut spaces) = (Vec::with_capacity(rows.len() / 2), HashMap::default());
+        let mut part = std::mem::take(&mut self.part);
+        let (mut spaces, mut last) =
+            (HashMap::with_capacity_and_hasher(rows.len() / BYTES_PER_SPACE, Default::default()), None);
         for Row { table, key, value } in Rows::of(rows).expect("they come from a writer") {
-            let shrunk = value.and_then(|value| self.compressed(value));
-            let form = shrunk.as_ref().map_or(value.map_or(DELETED, |_| PLAIN), |_| LZ4);
+            let shrunk = value.and_then(|value| self.compress(value));
+            let form = shrunk.map_or(value.map_or(DELETED, |_| PLAIN), |_| LZ4);
             part.push(form | table_number(table));
             part.extend(table.period().iter().flat_map(|period| period.0));
             let ((space, own_key), next) = (split_off_space(key), spaces.len());
-            put_number(&mut part, *spaces.entry(space).or_insert(next));
-            if spaces.len() > next {
+            // A space's rows mostly come together.
+            let number = match last {
+                Some((same, number)) if same == space => number,
+                _ => *spaces.entry(space).or_insert(next),
+            };
+            last = Some((space, number));
+            put_number(&mut part, number);
+            if number == next {
                 put_bytes(&mut part, space);
             }
             put_bytes(&mut part, own_key);
             match (value, shrunk) {
                 (Some(value), Some(bytes)) => {
                     put_number(&mut part, value.len());
-                    put_bytes(&mut part, &bytes);
+                    put_bytes(&mut part, bytes);
                 }
                 (Some(value), None) => put_bytes(&mut part, value),
                 (None, _) => {}
             }
         }
-        let mut entry = vec![PACKED];
+        let mut entry = Vec::with_capacity(HEAD_BYTES + part.len());
+        entry.push(PACKED);
         put_number(&mut entry, rows.len());
         put_bytes(&mut entry, &part);
+        part.clear();
+        part.shrink_to(KEPT_BYTES);
+        self.part = part;
+        self.compressed.truncate(KEPT_BYTES);
+        self.compressed.shrink_to(KEPT_BYTES);
         entry.into()
     }
 
     /// `None` unless that saves an eighth.
-    fn compressed(&mut self, value: &[u8]) -> Option<Vec<u8>> {
+    fn compress(&mut self, value: &[u8]) -> Option<&[u8]> {
         if value.len() < LEAST_COMPRESSED_BYTES {
             return None;
         }
-        let mut bytes = vec![0; get_maximum_output_size(value.len())];
-        let len = compress_into_with_table(value, &mut bytes, &mut self.table).expect("it has room");
-        bytes.truncate(len);
-        (len <= value.len() - value.len() / 8).then_some(bytes)
+        self.compressed.resize(get_maximum_output_size(value.len()).max(self.compressed.len()), 0);
+        let table = &mut self.tables[usize::from(value.len() >= usize::from(u16::MAX))];
+        let len = compress_into_with_table(value, &mut self.compressed, table).expect("it has room");
+        (len <= value.len() - value.len() / 8).then_some(&self.compressed[..len])
     }
 }
 
