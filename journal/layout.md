@@ -99,18 +99,18 @@ Some names stand for different things in different crates.
 | `Cadence` | `node/cores/tick.rs` | When a lane rests, works and hands in its writes. |
 | `Appetite` | `executor/rota.rs` | A moving average of a space's run time. |
 | `RowPlace` | `model/space/outbox.rs` | An outbox row's number, with the leadership that gave it. |
-| `TakenTurn` | `store/shard/turns.rs` | A short lock against direct writes, for a wave that keeps losing to them. The holder's side is `TurnState`. |
+| `TakenTurn` | `store/shard/waiting/turns.rs` | A short lock against direct writes, for a wave that keeps losing to them. The holder's side is `TurnState`. |
 | `Turn` | `sandbox/compile/worker.rs` | A permit, as of a semaphore. |
-| `WriteBarrier` | `store/shard/write_barrier.rs` | Where an admitted write waits, for a `Reason`: a backup's cut, a turn, or alternation. |
+| `WriteBarrier` | `store/shard/waiting/write_barrier.rs` | Where an admitted write waits, for a `Reason`: a backup's cut, a turn, or alternation. |
 | `Barrier` | `store/format/header.rs` | The stored state that keeps changes which skip triggers apart from those that fire them. |
-| `PartyLine` | `store/shard/alternation.rs` | The order in which those two kinds of change and handlers go next. |
+| `PartyLine` | `store/shard/waiting/alternation.rs` | The order in which those two kinds of change and handlers go next. |
 | `SpaceQueue` | `store/admission/queue.rs` | One space's calls that wait for admission. |
 | `HotPart`, `ColdParts` | `store/format/` | What an ordinary event changes in a space's [header](stored-rows.md#the-header), and the rest. |
 | `HttpSlot` | `store/places.rs` | The right to have one outbound request in flight. |
 | `BatchId` | `replica/marker.rs` | One batch of log writes, of one start of a store. |
 | `Mark` | `model/space/outbox.rs` | A delivery mark. |
 | | `model/seams/mark.rs` | A [coverage point](simulator-rules.md#marks) on a rare branch. |
-| `Period` | `node/cores/tick.rs` | The least time between two ticks. |
+| `TickSizer` | `node/cores/tick.rs` | The least time between two ticks. |
 | | `model/seams/storage.rs` | A stretch of the age clock. |
 | `Pace` | `replica/pace.rs` | The rate limit on taking in new copies. |
 | `Leisure` | `replica/disk/leisure.rs` | The throttle on write-back and compaction. |

@@ -86,13 +86,13 @@ that blocks, cost only time, and were not planted.
 An event waits for one commit, and its effect for two. Steps 2 to 7 run **ahead of the commit**, on the leader's
 pending state. In a node with both roles they are [one edit of the space](one-edit.md#the-rules-in-040), on one lane.
 
-A path starts with its crate: `store/shard/feeds.rs` is `crates/store/src/shard/feeds.rs`.
+A path starts with its crate: `store/shard/spaces/feeds.rs` is `crates/store/src/shard/spaces/feeds.rs`.
 
 | Step | Start reading at | What happens |
 |---|---|---|
 | 1. Post | `gateway/api/events.rs` | Any node checks the token and the payload, and calls the leader of the space's shard. |
 | 2. Accept | `node/cores/lane.rs`, `store/rules/events/post.rs` | A lane takes its round's calls space by space. The leader [admits](../docs/limits.md#overload) the post, checks its idempotency key, gives the event the space's next seq, and grants a lease if the space has none. |
-| 3. Feed | `store/shard/feeds.rs`, `executor/space/feed.rs` | The leader pushes the event to the holder at once, in seq order with all other changes to the space. |
+| 3. Feed | `store/shard/spaces/feeds.rs`, `executor/space/feed.rs` | The leader pushes the event to the holder at once, in seq order with all other changes to the space. |
 | 4. Run | `executor/space/run.rs`, `sandbox/runner.rs` | The handler reads the cache. A leader on the same lane answers a miss on the spot. Otherwise the miss pauses the run, and parks its program until the load settles. |
 | 5. Derive | `executor/graph/` | Indexes take in the documents that changed, and derived values whose inputs changed are recomputed. [Costly ones](../docs/programs.md#when-derived-values-run) follow in later waves. |
 | 6. Wave | `executor/space/wave.rs` | The runs' writes, outcomes and effects go to the leader as one wave, with what they read. A separate executor sends an edit of a document of 1 KiB or more as a delta. One that does not fit the stored document is a conflict, and the next wave has none. |

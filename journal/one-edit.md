@@ -105,7 +105,7 @@ Under `projects`, the two scans with which `fire_timers` begins took 4% of a lan
 The steps are those of [an event's path](one-commit.md#the-rules-in-040).
 
 A lane works in **rounds**. It gathers a round's posts and effects by space, and takes one space at a time through steps 2 to 7, so that they
-share a wave. Meanwhile the space's edit stays **open** (`store/shard/open_edits.rs`): its new events have no queue rows and no waiters, and its header is not written.
+share a wave. Meanwhile the space's edit stays **open** (`store/shard/spaces/open_edits.rs`): its new events have no queue rows and no waiters, and its header is not written.
 Closing the edit makes those, for what has not finished. The round's due timers and triggers share it too.
 
 A space's data has mostly left the processor's caches by its next event. So a lane keeps a **trail** for each space and program: the addresses that its last events used,

@@ -5,7 +5,7 @@
 Every rule was a method of one struct, `Edit`: 359 methods in 62 files, and each could change all 32 of its fields, the whole header, the whole cache and any row.
 `Shard` had 48 fields, which 34 files shared. A reader could find a rule, but could not tell what was safe to touch.
 
-A script listed who wrote what. Ownership was nearly there already: of 64 families of rows, ten had two writers and none had more. Nothing said so, and nothing kept it so.
+A script listed who wrote what. Ownership was nearly there already: of 66 families of rows, ten had two writers and none had more. Nothing said so, and nothing kept it so.
 
 ## Options
 
@@ -39,12 +39,17 @@ The conversion was one script, since other work was under way in the same files.
 
 ## Names
 
-| Was | Is | The old name now means only |
+| Name | Its one meaning | The others are now |
 |---|---|---|
-| `Allowance`, of writes under an index that lags | `IndexCredit` | |
-| `Ticket`, of a waiting client | `Lapse` | A request's place by seniority |
-| `Tick`, a schedule's row | `NextTick` | The pace of a node's commits |
-| `Claim`, of an idempotency key | `KeyClaim` | |
-| `Lane`, of HTTP requests to one host | `HostLine` | A thread for spaces |
-| `Health`, `Watch` and `Due`, of holders | `HolderState`, `Progress`, `Overdue` | |
-| "Room", for a backlog's length, a filter's capacity or watches' memory | `backlog_bound`, `free`, `check_memory` | In the rules, the bytes that a space may store |
+| `Allowance` | None is left | `IndexCredit` for writes under an index that lags, `SocketCredit` for a WebSocket, and `MemoryBound` for a node |
+| `Ticket` | A copy's, in replication | `RequestTag` for a request across its tries, and `Lapse` for a waiting client |
+| `Window` | Replication's | `WorkLimit` in admission |
+| `Turn` | A holder's lock against direct writes | `QueuePlace` in admission, `Admitted` for watches, and `BorrowedWorker` for the compiler |
+| `Period` | A stretch of keys and outcomes | `TickSizer` |
+| `Tick` | The pace of a node's commits | `NextTick`, a schedule's row |
+| `Lane` | A thread for spaces | `HostLine`, of HTTP requests |
+| "Room", in the rules | The bytes that a space may store | `backlog_bound` for a queue's length |
+
+`Claim` and `Errand` still have three meanings each, and outside the rules "room" still has several.
+
+Renaming the schedule's row failed the test of pins, which holds the names of stored types too. It keeps its old name there.

@@ -9,7 +9,7 @@ it left one event finished in a second and waits of 17 s. Many small shards are 
 ## What is kept
 
 The session still ends, since the lanes must hand in their last writes before the split's entry. Both halves then begin under the **same leadership** and age clock. So each lease stands, and its holder
-notices nothing. Each lane also keeps its decoded rows and its filters of keys (`store/shard/heirloom.rs`). Calls that come in the gap wait on the lane (`node/cores/lobby.rs`).
+notices nothing. Each lane also keeps its decoded rows and its filters of keys (`store/shard/spaces/heirloom.rs`). Calls that come in the gap wait on the lane (`node/cores/lobby.rs`).
 
 | Option | |
 |---|---|

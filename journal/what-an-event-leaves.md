@@ -63,7 +63,7 @@ and for one that is lost without its source being told, as it is today after a t
   The shortest failure: the target takes an effect, the source forgets the pair, the target goes back, and it takes the next effect as the pair's first.
 - A count for each pair of shards could show that effects were lost, but not whose. Backups hold spaces and not shards, so floors and counts would have to be split by space again.
 
-So dropping the rows would end the report of lost effects, and they stay. What was done instead is to [keep four times as many in the same memory](rules-in-place.md).
+So dropping the rows would end the report of lost effects, and they stay. What was done instead is to [keep three times as many in the same memory](rules-in-place.md).
 
 ## Deltas
 
