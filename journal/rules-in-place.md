@@ -54,7 +54,7 @@ The second profile fell into the while in which each space has met 16 partners a
 | Rows are encoded without a call of `memcpy` for each byte | The header's own encoder fell from 526 instructions to 254 |
 | Partners' rows lie packed side by side, in one table with their list | The cache fell from 44 to 22 MiB, of which programs have about 10. So it holds three times as many partners. |
 | Filters of keys are tidied once in 10 s, in place of 400 spaces a second for each shard and lane | 0.7% of a lane, in the profiles |
-| The packer keeps its buffers, and clears a table of half the size | PACKER |
+| The packer keeps its buffers, and clears a table of half the size | Packing fell from 2.9% of a lane to 2.0, in one later profile. There, pending writes fell from 2.7 to 2.3 once their table of spaces began at its usual size. |
 
 The first two were built together, and are told apart only by function.
 
