@@ -44,7 +44,7 @@ The last row is of two runs in which a whole lane took 218 and 239 µs, so it sh
 | Chores of each tick | 1.3 | 0.6 |
 | Admission | 1.0 | 1.0 |
 
-The second profile fell into the while in which each space has met 16 partners and lists them, which it does once for each leader. No function of the rules has over 1%.
+Listing partners, which a space does once for each leader, was 3.2 of those 5.7. In a third profile it was 0.1 and loads were 9.7, with a new compaction and another seed, and we did not find out which of the two did that. No function of the rules has over 1%.
 
 ## What was changed
 
