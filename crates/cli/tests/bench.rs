@@ -117,6 +117,12 @@ fn projects_answers_rightly_on_new_data_and_again_on_the_same() {
 }
 
 #[test]
+fn packages_answers_rightly() {
+    let report = bench("packages --scale 0.01 --rate 100 --executors 0", &[]);
+    assert!(report.stages[0].commit.count() > 100);
+}
+
+#[test]
 fn edits_answers_rightly() {
     let report = bench("edits --scale 0.02 --rate 50", &[]);
     assert!(report.stages[0].commit.count() > 30 && report.stages[0].effect.count() == 0);

@@ -21,6 +21,8 @@ pub enum Choice {
     },
     /// An application in 2,000 spaces: large documents, indexes, triggers, timers and replies
     Projects,
+    /// A handler that validates, sums and renders with common packages, in 200 spaces
+    Packages,
     /// Small edits of large documents, and nothing else
     Edits {
         /// Each document's size
@@ -46,6 +48,7 @@ impl Choice {
             Self::Hot { doc_bytes, read_all } => {
                 format!("hot ({doc_bytes} B, {})", if read_all { "read whole" } else { "a few fields" })
             }
+            Self::Packages => "packages".into(),
             Self::Projects => "projects".into(),
             Self::Edits { doc_bytes } => format!("edits ({doc_bytes} B)"),
             Self::Cold { single, .. } => format!("cold ({})", if single { "one event" } else { "burst" }),
@@ -59,7 +62,7 @@ impl Choice {
             Self::Hot { doc_bytes: ..5_000, .. } => 10_000.0,
             Self::Hot { read_all: false, .. } => 2_000.0,
             Self::Hot { read_all: true, .. } => 800.0,
-            Self::Projects => 3_000.0,
+            Self::Projects | Self::Packages => 3_000.0,
             Self::Edits { .. } => 1_000.0,
             Self::Cold { .. } => 5_000.0,
         }

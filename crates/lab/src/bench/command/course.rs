@@ -14,7 +14,7 @@ use crate::bench::cores::Cores;
 use crate::bench::costs::wait_for_quiet;
 use crate::bench::moves::Moves;
 use crate::bench::trouble::beside_runaways;
-use crate::bench::workload::{Cold, Counter, Hot, Projects, Shape, Tidewell};
+use crate::bench::workload::{Cold, Counter, Hot, Packages, Projects, Shape, Tidewell};
 use crate::bench::{Plan, Report, Run, Stage, Workload, shapes};
 use crate::local::{LocalCluster, Node};
 
@@ -35,6 +35,7 @@ impl Args {
                 service.insert(Arc::new(Tidewell::new(&shape))).clone()
             }
             Choice::Projects => Arc::new(Projects::new(&self.shape)),
+            Choice::Packages => Arc::new(Packages::new(&self.shape)?),
             Choice::Edits { doc_bytes } => Arc::new(Projects::edits(&self.shape, doc_bytes as usize)),
             Choice::Counter { zipf } => Arc::new(Counter::new(&self.shape, zipf)),
             Choice::Hot { doc_bytes, read_all } => {

@@ -9,6 +9,7 @@ mod counter;
 mod draw;
 mod history;
 mod hot;
+mod packages;
 mod projects;
 mod tidewell;
 
@@ -25,6 +26,7 @@ pub use counter::Counter;
 pub use draw::{Draw, Skew};
 pub use history::{Chain, Found, History, Record, Timing};
 pub use hot::Hot;
+pub use packages::Packages;
 pub use projects::Projects;
 
 /// Handlers create documents only under this prefix, so that a later run can remove them.
