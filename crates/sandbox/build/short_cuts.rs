@@ -15,8 +15,15 @@ pub const REPLACED: &[&str] = &[
     "JS_NewArrayFrom",
     "js_closure",
     "JS_HasProperty",
+    "JS_GetGlobalVar",
+    "js_strict_eq_slow",
+    "JS_ToBoolFree",
+    "__JS_AtomToValue",
+    "JS_ConcatString2",
     "JS_ValueToAtom",
     "JS_DefinePropertyValueValue",
+    "JS_SetPropertyInt64",
+    "JS_GetPropertyInt64",
     "js_get_length64",
     "JS_ArraySpeciesCreate",
     "js_for_of_next",
@@ -84,6 +91,7 @@ pub const ENGINE: &[(&str, &str)] = &[
         "        SWITCH(pc) {\n        CASE(OP_push_i32):",
         "_Pragma(\"unroll\") for (int n = 0; n < 2; n++) {
             if (*pc != OP_get_loc_check || JS_IsUninitialized(var_buf[get_u16(pc + 1)])) break;
+            if (pc[3] == OP_get_field && read_own_field(var_buf[get_u16(pc + 1)], get_u32(pc + 4), sp)) { sp++, pc += 8; continue; }
             *sp++ = js_dup(var_buf[get_u16(pc + 1)]);
             pc += 3;
         } $0",
@@ -117,6 +125,8 @@ pub const ENGINE: &[(&str, &str)] = &[
         "static void js_arena_init(JSRuntime *rt)",
         "static JSRuntime only_runtime;
         static int define_field(JSContext *, JSValueConst, JSAtom, JSValue, int);
+        static inline bool read_own_field(JSValueConst, JSAtom, JSValue *);
+        static inline int ascii_prefix(const uint8_t *, int);
         static bool has_flags(JSValueConst, JSValueConst);
         static JSValue iso_date(JSContext *, const int *);
         static JSValue call_uncompiled(JSValueConst, JSValueConst, JSValueConst, int, JSValueConst *);
@@ -125,6 +135,8 @@ pub const ENGINE: &[(&str, &str)] = &[
         $0",
     ),
     ("if (JS_IsUndefined(flags1)) {\n            bc = js_dup(", "if (JS_IsUndefined(flags1) || has_flags(pat, flags1)) { bc = js_dup("),
+    // Most of a text can be searched sixteen bytes at a time.
+    ("count = 0;\n        for (pos = 0; pos < len; pos++) {", "count = 0; for (pos = ascii_prefix(src, len); pos < len; pos++) {"),
     ("uint8_t is_HTMLDDA : 1;", "$0 uint8_t frameless : 7;"),
     ("p->is_HTMLDDA = 0;", "$0 p->frameless = 0;"),
     ("uint32_t prop_hash_seed : 31;", "uint32_t is_kept : 1, prop_hash_seed : 30; JSShape *successor;"),

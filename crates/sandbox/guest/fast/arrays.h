@@ -45,20 +45,24 @@ __attribute__((always_inline)) int JS_DefinePropertyValueValue(JSContext *realm,
     return engine_JS_DefinePropertyValueValue(realm, target, key, value, flags);
 }
 
+int JS_SetPropertyInt64(JSContext *realm, JSValueConst target, int64_t index, JSValue value) {
+    JSObject *array = JS_VALUE_GET_OBJ(target);
+    if (!is_dense_array(target) || (uint64_t)index >= array->u.array.count) return engine_JS_SetPropertyInt64(realm, target, index, value);
+    return set_value(realm, array->u.array.u.values + index, value), true;
+}
+
+JSValue JS_GetPropertyInt64(JSContext *realm, JSValueConst target, int64_t index) {
+    JSObject *object = JS_VALUE_GET_OBJ(target);
+    if (!JS_IsObject(target) || (uint64_t)index > JS_ATOM_MAX_INT) return engine_JS_GetPropertyInt64(realm, target, index);
+    if (object->class_id == JS_CLASS_ARRAY && index < object->u.array.count) return js_dup(object->u.array.u.values[index]);
+    JSValue value = peek_property(object, __JS_AtomFromUInt32(index));
+    return JS_IsUninitialized(value) ? engine_JS_GetPropertyInt64(realm, target, index) : js_dup(value);
+}
+
 static int js_get_length64(JSContext *realm, int64_t *length, JSValueConst value) {
     JSValue own = is_dense_array(value) ? JS_VALUE_GET_OBJ(value)->prop[0].u.value : JS_UNDEFINED;
     if (JS_VALUE_GET_TAG(own) != JS_TAG_INT) return engine_js_get_length64(realm, length, value);
     return *length = JS_VALUE_GET_INT(own), 0;
-}
-
-INLINE bool is_built_in(JSValueConst value, void *code) {
-    JSObject *function = JS_VALUE_GET_OBJ(value);
-    return JS_IsObject(value) && function->class_id == JS_CLASS_C_FUNCTION && function->u.cfunc.c_function.generic == code;
-}
-
-int JS_IsInstanceOf(JSContext *realm, JSValueConst value, JSValueConst class) {
-    bool is_usual = JS_IsObject(class) && is_built_in(peek_property(JS_VALUE_GET_OBJ(class), JS_ATOM_Symbol_hasInstance), js_function_hasInstance);
-    return (is_usual ? JS_OrdinaryIsInstanceOf : engine_JS_IsInstanceOf)(realm, value, class);
 }
 
 // Whether methods of the object would make their results with this class of the engine's.
@@ -79,27 +83,32 @@ static JSValue JS_ArraySpeciesCreate(JSContext *realm, JSValueConst model, JSVal
     return array;
 }
 
-// `iteration` is an iterator and its method. Gives JS_UNINITIALIZED for any but an array's next value, and at the end.
-INLINE JSValue next_in_array(const JSValue *iteration) {
+// `iteration` is an iterator and its method. NULL unless they give an array's values.
+INLINE JSArrayIteratorData *array_iteration(const JSValue *iteration) {
     JSObject *iterator = JS_VALUE_GET_OBJ(iteration[0]);
-    if (!JS_IsObject(iteration[0]) || iterator->class_id != JS_CLASS_ARRAY_ITERATOR || !is_built_in(iteration[1], js_array_iterator_next))
-        return JS_UNINITIALIZED;
+    if (!JS_IsObject(iteration[0]) || iterator->class_id != JS_CLASS_ARRAY_ITERATOR || !is_built_in(iteration[1], js_array_iterator_next)) return NULL;
     JSArrayIteratorData *state = iterator->u.array_iterator_data;
-    JSObject *array = JS_VALUE_GET_OBJ(state->obj);
-    if (state->kind != JS_ITERATOR_KIND_VALUE || !JS_IsObject(state->obj) || array->class_id != JS_CLASS_ARRAY ||
-        state->idx >= array->u.array.count)
-        return JS_UNINITIALIZED;
-    return js_dup(array->u.array.u.values[state->idx++]);
+    return state->kind == JS_ITERATOR_KIND_VALUE && JS_IsObject(state->obj) && JS_VALUE_GET_OBJ(state->obj)->class_id == JS_CLASS_ARRAY ? state : NULL;
+}
+
+// JS_UNINITIALIZED for any other iteration, and at the end.
+INLINE JSValue next_in_array(const JSValue *iteration) {
+    JSArrayIteratorData *state = array_iteration(iteration);
+    if (!state || state->idx >= JS_VALUE_GET_OBJ(state->obj)->u.array.count) return JS_UNINITIALIZED;
+    return js_dup(JS_VALUE_GET_OBJ(state->obj)->u.array.u.values[state->idx++]);
+}
+
+// Puts an iteration in the place of the array below `top`, if nobody has changed how that goes.
+static no_inline bool start_on_array(JSValue *top) {
+    JSValue next = iterator_shape && is_dense_array(top[-1]) ? peek_property(iterator_shape->proto, JS_ATOM_next) : JS_UNINITIALIZED;
+    if (JS_IsUninitialized(next) || peek_property(JS_VALUE_GET_OBJ(top[-1]), JS_ATOM_Symbol_iterator) != ctx->array_proto_values) return false;
+    JSObject *iterator = make_object(iterator_shape, JS_CLASS_ARRAY_ITERATOR, iterator_shape->prop_size);
+    *(iterator->u.array_iterator_data = take_block(sizeof(JSArrayIteratorData))) = (JSArrayIteratorData){top[-1], JS_ITERATOR_KIND_VALUE};
+    return top[-1] = as_value(iterator), top[0] = js_dup(next), true;
 }
 
 static int js_for_of_start(JSContext *realm, JSValue *top, bool is_async) {
-    JSObject *prototype = prototype_of(JS_CLASS_ARRAY_ITERATOR);
-    JSValue next = is_async || !iterator_shape || !is_dense_array(top[-1]) ? JS_UNINITIALIZED : peek_property(prototype, JS_ATOM_next);
-    if (JS_IsUninitialized(next) || peek_property(JS_VALUE_GET_OBJ(top[-1]), JS_ATOM_Symbol_iterator) != realm->array_proto_values)
-        return engine_js_for_of_start(realm, top, is_async);
-    JSObject *iterator = make_object(iterator_shape, JS_CLASS_ARRAY_ITERATOR, iterator_shape->prop_size);
-    *(iterator->u.array_iterator_data = take_block(sizeof(JSArrayIteratorData))) = (JSArrayIteratorData){top[-1], JS_ITERATOR_KIND_VALUE};
-    return top[-1] = as_value(iterator), top[0] = js_dup(next), 0;
+    return !is_async && start_on_array(top) ? 0 : engine_js_for_of_start(realm, top, is_async);
 }
 
 static int js_for_of_next(JSContext *realm, JSValue *top, int offset) {

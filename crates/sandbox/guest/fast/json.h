@@ -3,8 +3,6 @@
 
 static bool write_json(StringBuffer *out, JSValueConst value, const Parent *parent);
 
-typedef uint8_t Bytes __attribute__((vector_size(16), aligned(1), may_alias));
-
 // How many of the sixteen bytes from there need no escape, or more than sixteen. Every block has that many after it.
 INLINE int plain_bytes(const void *at, uint8_t end_of_plain) {
     Bytes text = *(const Bytes *)at;

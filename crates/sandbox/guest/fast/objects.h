@@ -120,15 +120,15 @@ INLINE void release_at(JSValue value, int depth) {
 
 INLINE void release(JSValue value) { release_at(value, 0); }
 
-// Plain strings, objects and arrays skip the engine's queue and finalizers.
+// Plain strings, objects, arrays and their iterators skip the engine's queue and finalizers.
 static no_inline void free_held(JSValue value, int depth) {
     if (JS_VALUE_GET_TAG(value) == JS_TAG_STRING) {
         JSString *string = JS_VALUE_GET_STRING(value);
         if (!string->atom_type && string->kind == JS_STRING_KIND_NORMAL) return give_block(string);
     }
     JSObject *object = JS_VALUE_GET_OBJ(value);
-    if (!JS_IsObject(value) || (object->class_id != JS_CLASS_OBJECT && object->class_id != JS_CLASS_ARRAY) ||
-        object->first_weak_ref || rt->gc_phase != JS_GC_PHASE_NONE || depth == FREED_AT_ONCE || JS_REF_COUNT(object->shape) == 1)
+    if (!JS_IsObject(value) || object->first_weak_ref || rt->gc_phase != JS_GC_PHASE_NONE || depth == FREED_AT_ONCE || JS_REF_COUNT(object->shape) == 1 ||
+        (object->class_id != JS_CLASS_OBJECT && object->class_id != JS_CLASS_ARRAY && object->class_id != JS_CLASS_ARRAY_ITERATOR))
         return engine_js_free_value_rt(rt, value);
     JSShape *shape = object->shape;
     JSShapeProperty *keys = get_shape_prop(shape);
@@ -140,6 +140,9 @@ static no_inline void free_held(JSValue value, int depth) {
         JSValue *values = object->u.array.u.values;
         for (uint32_t i = 0, count = object->u.array.count; i < count; i++) release_at(values[i], depth + 1);
         give_block(values);
+    } else if (object->class_id == JS_CLASS_ARRAY_ITERATOR && object->u.array_iterator_data) {
+        release_at(object->u.array_iterator_data->obj, depth + 1);
+        give_block(object->u.array_iterator_data);
     }
     struct list_head link = object->header.link;
     link.prev->next = link.next, link.next->prev = link.prev;

@@ -19,6 +19,45 @@ INLINE JSValue peek_property(JSObject *object, JSAtom key) {
 
 INLINE JSObject *prototype_of(JSClassID class) { return JS_VALUE_GET_OBJ(ctx->class_proto[class]); }
 
+INLINE bool is_built_in(JSValueConst value, void *code) {
+    JSObject *function = JS_VALUE_GET_OBJ(value);
+    return JS_IsObject(value) && function->class_id == JS_CLASS_C_FUNCTION && function->u.cfunc.c_function.generic == code;
+}
+
+// `instanceof`, or JS_UNINITIALIZED if that takes more than looking. Functions' own `Symbol.hasInstance` is fixed.
+INLINE JSValue peek_instance(JSValueConst value, JSValueConst class) {
+    JSObject *function = JS_VALUE_GET_OBJ(class);
+    if (!JS_IsObject(class) || (function->class_id != JS_CLASS_BYTECODE_FUNCTION && function->class_id != JS_CLASS_C_FUNCTION) ||
+        as_value(function->shape->proto) != ctx->function_proto || find_own_property1(function, JS_ATOM_Symbol_hasInstance))
+        return JS_UNINITIALIZED;
+    if (!JS_IsObject(value)) return JS_FALSE;
+    JSValue prototype = peek_property(function, JS_ATOM_prototype);
+    if (!JS_IsObject(prototype)) return JS_UNINITIALIZED;
+    for (JSObject *object = JS_VALUE_GET_OBJ(value); object->class_id != JS_CLASS_PROXY;) {
+        object = object->shape->proto;
+        if (!object || object == JS_VALUE_GET_OBJ(prototype)) return js_bool(object != NULL);
+    }
+    return JS_UNINITIALIZED;
+}
+
+int JS_IsInstanceOf(JSContext *realm, JSValueConst value, JSValueConst class) {
+    JSValue outcome = peek_instance(value, class);
+    return JS_IsUninitialized(outcome) ? engine_JS_IsInstanceOf(realm, value, class) : outcome == JS_TRUE;
+}
+
+INLINE JSValue JS_GetGlobalVar(JSContext *realm, JSAtom name, bool throws) {
+    JSProperty *place;
+    JSShapeProperty *found = has_lexical_globals ? NULL : find_own_property(&place, JS_VALUE_GET_OBJ(realm->global_obj), name);
+    return found && is_plain(found) ? js_dup(place->u.value) : engine_JS_GetGlobalVar(realm, name, throws);
+}
+
+// For the interpreter: a variable's field, in one step and without counting the variable.
+static inline bool read_own_field(JSValueConst target, JSAtom key, JSValue *value) {
+    JSProperty *place;
+    JSShapeProperty *found = JS_IsObject(target) ? find_own_property(&place, JS_VALUE_GET_OBJ(target), key) : NULL;
+    return found && is_plain(found) && (*value = js_dup(place->u.value), true);
+}
+
 int JS_HasProperty(JSContext *realm, JSValueConst value, JSAtom key) {
     JSObject *object = JS_IsObject(value) ? JS_VALUE_GET_OBJ(value) : NULL;
     for (; object && !object->is_exotic; object = object->shape->proto) {

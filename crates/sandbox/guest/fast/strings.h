@@ -4,7 +4,21 @@
 static JSValue characters[128];
 
 static void make_characters(void) {
-    for (int code = 0; code < 128; code++) characters[code] = engine_js_new_string8_len(ctx, &(char){code}, 1);
+    for (int code = 0; code < 128; code++) {
+        // As names, they compare by their addresses. A digit's name is a number, and has no string.
+        JSValue text = engine_js_new_string8_len(ctx, &(char){code}, 1);
+        characters[code] = JS_AtomToString(ctx, JS_ValueToAtom(ctx, text));
+        release(text);
+    }
+}
+
+typedef uint8_t Bytes __attribute__((vector_size(16), aligned(1), may_alias));
+
+// The text is ASCII for at least this long.
+static inline int ascii_prefix(const uint8_t *text, int length) {
+    int at = 0;
+    while (at + sizeof(Bytes) <= length && !__builtin_wasm_bitmask_i8x16(*(const Bytes *)(text + at))) at += sizeof(Bytes);
+    return at;
 }
 
 // With room for `length` units of Latin-1, and the zero after them.
@@ -39,6 +53,20 @@ __attribute__((always_inline)) int JS_ToInt32Clamp(JSContext *realm, int *result
 
 INLINE bool is_narrow(JSValueConst value) {
     return JS_VALUE_GET_TAG(value) == JS_TAG_STRING && !JS_VALUE_GET_STRING(value)->is_wide_char;
+}
+
+INLINE JSValue join_short(JSString *left, JSString *right) {
+    JSString *both = make_string(left->len + right->len);
+    memcpy(both + 1, str8(left), left->len), memcpy((char *)(both + 1) + left->len, str8(right), right->len);
+    return JS_MKPTR(JS_TAG_STRING, both);
+}
+
+// The engine adds to the left one in place, if nothing else has it and its block has room.
+INLINE JSValue JS_ConcatString2(JSContext *realm, JSValue left, JSValue right) {
+    JSString *a = JS_VALUE_GET_STRING(left), *b = JS_VALUE_GET_STRING(right);
+    if (a->is_wide_char || b->is_wide_char || JS_REF_COUNT(a) == 1) return engine_JS_ConcatString2(realm, left, right);
+    JSValue both = join_short(a, b);
+    return release(left), release(right), both;
 }
 
 // A template is compiled to this. The engine joins one part at a time if any is a number.

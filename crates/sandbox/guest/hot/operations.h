@@ -7,13 +7,10 @@
 INLINE void reach(uint8_t *next) { rt->current_stack_frame->cur_pc = next; }
 
 // A property's value is lent by its object. One that a getter has made is lent from here, until the next.
+static JSValue lent;
+
 static JSValue lend(JSValue value) {
-    static JSValue lent;
-    if (JS_VALUE_HAS_REF_COUNT(value)) {
-        JSValue old = lent;
-        lent = value;
-        release(old);
-    }
+    if (JS_VALUE_HAS_REF_COUNT(value)) set_value(ctx, &lent, value);
     return value;
 }
 
@@ -48,7 +45,7 @@ OPERATION JSValue lend_any_element(JSValue target, JSValue key, uint8_t *next) {
 }
 
 OPERATION JSValue lend_element(JSValue target, JSValue key, uint8_t *next) {
-    if (JS_VALUE_GET_TAG(target) == JS_TAG_STRING && key < js_int32(JS_VALUE_GET_STRING(target)->len)) {
+    if (JS_VALUE_GET_TAG(target) == JS_TAG_STRING && key < JS_VALUE_GET_STRING(target)->len) {
         int unit = string_get(JS_VALUE_GET_STRING(target), key);
         if (unit < countof(characters)) return characters[unit];
     }
@@ -62,8 +59,17 @@ OPERATION JSValue lend_global(uint8_t *next) {
     return lend(JS_GetGlobalVar(ctx, get_u32(next - 4), next[-5] == OP_get_var));
 }
 
+// Assigns, if that only adds a property to an ordinary object.
+INLINE bool add_plainly(JSObject *object, JSAtom key, JSValue value) {
+    if (!object->extensible) return false;
+    for (JSObject *owner = object; owner; owner = owner->shape->proto)
+        if (owner->is_exotic || find_own_property1(owner, key)) return false;
+    return add_property(ctx, object, key, JS_PROP_C_W_E)->u.value = value, true;
+}
+
 // These take the value over, and are negative if they have thrown.
 OPERATION int put_field(JSValue target, JSValue value, uint8_t *next) {
+    if (JS_IsObject(target) && add_plainly(JS_VALUE_GET_OBJ(target), get_u32(next - 4), value)) return 0;
     reach(next);
     int outcome = JS_SetPropertyInternal2(ctx, target, get_u32(next - 4), value, js_dup(target), JS_PROP_THROW_STRICT);
     return release(target), outcome;
@@ -72,6 +78,8 @@ OPERATION int put_field(JSValue target, JSValue value, uint8_t *next) {
 OPERATION int put_element(JSValue target, JSValue key, JSValue value, uint8_t *next) {
     if (can_push(target) && key == js_int32(JS_VALUE_GET_OBJ(target)->u.array.count)) return append(JS_VALUE_GET_OBJ(target), value), 0;
     reach(next);
+    JSAtom atom = JS_IsObject(target) ? peek_atom(key) : JS_ATOM_NULL;
+    if (atom && add_plainly(JS_VALUE_GET_OBJ(target), atom, value)) return 0;
     int outcome = JS_SetPropertyValue(ctx, js_dup(target), js_dup(key), value, JS_PROP_THROW_STRICT);
     return release(target), outcome;
 }
@@ -115,6 +123,9 @@ OPERATION JSValue operate(JSValue left, JSValue right, int operator, uint8_t *ne
     uint32_t c, d;
     if (!is_number(left, &a) || !is_number(right, &b)) {
         if (operator != OP_add || !JS_IsString(left) || !JS_IsString(right)) return operate_slowly(left, right, operator, next);
+        JSString *first = JS_VALUE_GET_STRING(left), *second = JS_VALUE_GET_STRING(right);
+        if (is_narrow(left) && is_narrow(right) && first->len - 1u < JS_STRING_ROPE_SHORT_LEN && second->len - 1u < JS_STRING_ROPE_SHORT_LEN)
+            return join_short(first, second);
         return reach(next), JS_ConcatString(ctx, js_dup(left), js_dup(right));
     }
     switch (operator) {
@@ -145,10 +156,15 @@ OPERATION JSValue has_key(JSValue key, JSValue target, uint8_t *next) {
     return operate_slowly(key, target, OP_in, next);
 }
 
+OPERATION JSValue is_instance(JSValue value, JSValue class, uint8_t *next) {
+    JSValue outcome = peek_instance(value, class);
+    return JS_IsUninitialized(outcome) ? operate_slowly(value, class, OP_instanceof, next) : outcome;
+}
+
 OPERATION bool are_identical(JSValue left, JSValue right) {
     if (JS_VALUE_GET_TAG(left) != JS_TAG_STRING || JS_VALUE_GET_TAG(right) != JS_TAG_STRING) return js_strict_eq(ctx, left, right);
     JSString *a = JS_VALUE_GET_STRING(left), *b = JS_VALUE_GET_STRING(right);
-    if (a->len != b->len || (a != b && a->atom_type == JS_ATOM_TYPE_STRING && b->atom_type == JS_ATOM_TYPE_STRING)) return false;
+    if (a->len != b->len) return false;
     return a->len == 0 || (string_get(a, 0) == string_get(b, 0) && (a->len == 1 || js_string_eq(a, b)));
 }
 
@@ -176,6 +192,19 @@ OPERATION JSValue make_closure(JSValue code) {
 OPERATION JSValue construct(JSValue function, JSValue new_target, int count, JSValue *arguments) {
     return JS_CallConstructorInternal(ctx, function, new_target, count, arguments, JS_CALL_FLAG_COPY_ARGV);
 }
+
+// The end of `for (… of array)`. Nothing else has that iterator.
+OPERATION bool ends_array(JSValue *top, int depth) {
+    JSValue *iteration = top - 3 - depth;
+    JSArrayIteratorData *state = array_iteration(iteration);
+    if (!state || JS_REF_COUNT(JS_VALUE_GET_OBJ(iteration[0])) > 1 || JS_VALUE_GET_OBJ(state->obj)->prop[0].u.value > js_int32(state->idx)) return false;
+    set_value(ctx, iteration, JS_UNDEFINED);
+    return top[0] = JS_UNDEFINED, top[1] = JS_TRUE, true;
+}
+
+OPERATION JSValue make_pattern(JSValue source, JSValue code) { return js_regexp_constructor_internal(ctx, JS_UNDEFINED, source, code); }
+
+OPERATION int give_name(JSValue function, uint8_t *next) { return reach(next), JS_DefineObjectName(ctx, function, get_u32(next - 4), JS_PROP_CONFIGURABLE); }
 
 OPERATION void close_variable(int index) { close_lexical_var(ctx, function_of(running_frame()), rt->current_stack_frame, index); }
 

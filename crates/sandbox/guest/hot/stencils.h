@@ -107,8 +107,21 @@ STENCIL(void, hand_over)(void) { leave(hand_over((uint8_t *)(uintptr_t)operand()
 
 STENCIL(void, for_of_next)(void) {
     JSValue *stack = top(), value = next_in_array(stack - 3 - detail());
-    if (JS_IsUninitialized(value)) interpret_here();
-    else stack[0] = value, stack[1] = JS_FALSE;
+    if (!JS_IsUninitialized(value)) stack[0] = value, stack[1] = JS_FALSE;
+    else if (!ends_array(stack, detail())) interpret_here();
+}
+
+STENCIL(void, for_of_start)(void) {
+    JSValue *stack = top();
+    if (start_on_array(stack)) stack[1] = JS_NewCatchOffset(ctx, 0);
+    else interpret_here();
+}
+
+// An iteration that has ended has no iterator any more.
+STENCIL(void, iterator_close)(void) {
+    JSValue *stack = top();
+    if (JS_IsUndefined(stack[-3])) drop(stack[-2]);
+    else interpret_here();
 }
 
 STENCIL(void, post_step)(void) {
@@ -138,7 +151,7 @@ INLINE JSValue *outer_variable(void) { return JS_VALUE_GET_OBJ(callee())->u.func
 
 STENCIL(JSValue, get_outer)(void) { return *outer_variable(); }
 STENCIL(void, put_outer)(JSValue value) { replace(outer_variable(), value); }
-STENCIL(void, close_variable)(void) { close_variable(detail()); }
+STENCIL(void, close_variable)(void) { if (frame()->engine.var_refs[(uint32_t)operand()]) close_variable(detail()); }
 
 // Properties.
 
@@ -182,6 +195,12 @@ STENCIL(JSValue, get_string_method)(JSValue target) {
     return place ? place->u.value : unless_thrown(lend_field(target, next()));
 }
 
+STENCIL(JSValue, get_static_method)(JSValue target) {
+    JSProperty *place = JS_IsObject(target) ? still_at(JS_VALUE_GET_OBJ(target), operand() >> 32, detail()) : NULL;
+    if (place) return place->u.value;
+    RARELY return unless_thrown(lend_field(target, next()));
+}
+
 STENCIL(JSValue, get_array_method)(JSValue target) {
     JSProperty *place = JS_IsObject(target) && JS_VALUE_GET_OBJ(target)->shape == ctx->array_shape ? still_there() : NULL;
     return place ? place->u.value : unless_thrown(lend_field(target, next()));
@@ -203,7 +222,11 @@ INLINE JSValue *element(JSValue target, JSValue key) {
 
 STENCIL(JSValue, get_element)(JSValue target, JSValue key) {
     JSValue *place = element(target, key);
-    return place ? *place : unless_thrown(lend_element(target, key, next()));
+    if (place) return *place;
+    JSString *text = JS_VALUE_GET_STRING(target);
+    if (is_narrow(target) && key < text->len && text->kind == JS_STRING_KIND_NORMAL && ((int8_t *)(text + 1))[key] >= 0)
+        return characters[((uint8_t *)(text + 1))[key]];
+    return unless_thrown(lend_element(target, key, next()));
 }
 
 STENCIL(void, put_field)(JSValue target, JSValue value) {
@@ -227,6 +250,8 @@ STENCIL(JSValue, object)(void) { return make_literal((JSShape *)detail()); }
 STENCIL(void, fill_field)(JSValue target, JSValue value) { JS_VALUE_GET_OBJ(target)->prop[detail()].u.value = value; }
 STENCIL(void, add_field)(JSValue target, JSValue value) { if (add_field(target, value, next()) < 0) fail(); }
 STENCIL(JSValue, array)(void) { return make_array(detail(), top() - detail()); }
+STENCIL(JSValue, pattern)(JSValue source, JSValue code) { return unless_thrown(make_pattern(source, code)); }
+STENCIL(void, set_name)(JSValue function) { if (give_name(function, next()) < 0) fail(); }
 STENCIL(JSValue, closure)(void) { return unless_thrown(make_closure(operand())); }
 
 // Calls. Their arguments are in memory.
@@ -310,11 +335,8 @@ COMPARISON(gt, >)
 COMPARISON(gte, >=)
 COMPARISON(eq, ==)
 
-// An object, a boolean, `null` or `undefined`.
-INLINE bool has_one_form(JSValue value) { return (uint32_t)JS_VALUE_GET_TAG(value) + 1 <= JS_TAG_UNDEFINED + 1 && JS_VALUE_GET_TAG(value) != JS_TAG_INT; }
-
 STENCIL(int, strict_eq)(JSValue left, JSValue right) {
-    if (are_ints(left, right) || has_one_form(right) || (left == right && JS_VALUE_HAS_REF_COUNT(left))) return left == right;
+    if (are_ints(left, right) || compare_by_bits(left, right)) return left == right;
     return are_identical(left, right);
 }
 
@@ -334,4 +356,4 @@ STENCIL(int, truthy)(JSValue value) {
 }
 
 STENCIL(int, in)(JSValue key, JSValue target) { return unless_thrown(has_key(key, target, next())); }
-STENCIL(int, instanceof)(JSValue value, JSValue class) { return unless_thrown(operate_slowly(value, class, OP_instanceof, next())); }
+STENCIL(int, instanceof)(JSValue value, JSValue class) { return unless_thrown(is_instance(value, class, next())); }

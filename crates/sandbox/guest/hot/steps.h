@@ -39,8 +39,8 @@ typedef struct {
     // For each argument and variable: whether the steps are not all that can assign to it, and how often they do.
     bool is_shared[MOST_SLOTS];
     uint8_t assignments[MOST_SLOTS];
-    // The instruction that is being described, and the one after it.
-    uint8_t *at, *next;
+    // The instruction that is being described, and its neighbours.
+    uint8_t *previous, *at, *next;
     bool has_just_tested;
     uint32_t lent_slots;
     // The name of the method at each place of the stack, as far as is known.
@@ -249,8 +249,11 @@ static uint64_t place_of(JSValueConst value, JSAtom key) {
     return found ? (uint64_t)(found - get_shape_prop(object->shape)) << 32 | (uintptr_t)object : 0;
 }
 
-// A name that strings or arrays have is probably theirs.
+// A method is probably where it is now in the global before it, or else in the prototype of strings or arrays.
 static void describe_method(Outline *it, JSAtom key) {
+    JSValue global = it->previous && *it->previous == OP_get_var ? peek_property(JS_VALUE_GET_OBJ(ctx->global_obj), get_u32(it->previous + 1)) : JS_NULL;
+    uint64_t of_global = JS_IsObject(global) ? place_of(global, key) : 0;
+    if (of_global) return APPLY(get_static_method, 1, Lent, .keeps = 1, NAME(it->at), .operand = of_global, EFFECTS);
     bool is_their_own = key == JS_ATOM_length || __JS_AtomIsTaggedInt(key) || it->origin && !__JS_AtomIsConst(key);
     uint64_t of_strings = is_their_own ? 0 : place_of(ctx->class_proto[JS_CLASS_STRING], key);
     uint64_t of_arrays = is_their_own ? 0 : place_of(ctx->class_proto[JS_CLASS_ARRAY], key);
@@ -316,7 +319,7 @@ static bool describe_instruction(Outline *it) {
     case OP_inc_loc: get_slot(it, slot, false), APPLY(inc, 1, Owned, EFFECTS), put_slot(it, slot); break;
     case OP_dec_loc: get_slot(it, slot, false), APPLY(dec, 1, Owned, EFFECTS), put_slot(it, slot); break;
     case OP_add_loc: get_slot(it, slot, false), shuffle(it, 2, "10"), APPLY(add, 2, Owned, EFFECTS), put_slot(it, slot); break;
-    case OP_close_loc: APPLY(close_variable, 0, Nothing, .detail = index); break;
+    case OP_close_loc: APPLY(close_variable, 0, Nothing, .detail = index, .operand = function->vardefs[slot].var_ref_idx); break;
     case OP_get_var_ref: case OP_get_var_ref_check: get_outer(it, index, op == OP_get_var_ref_check); break;
     case OP_put_var_ref_check: get_outer(it, index, true), shuffle(it, 1, ""); // and on
     case OP_put_var_ref: case OP_set_var_ref:
@@ -339,6 +342,8 @@ static bool describe_instruction(Outline *it) {
     case OP_object: APPLY(object, 0, Owned, .detail = (uintptr_t)shape_of_literal(it), EFFECTS); break;
     case OP_array_from: APPLY(array, pops, Owned, .takes = pops, .detail = pops, EFFECTS); break;
     case OP_fclosure: case OP_fclosure8: APPLY(closure, 0, Owned, CONSTANT(pooled_by(it, at)), EFFECTS); break;
+    case OP_regexp: APPLY(pattern, 2, Owned, .takes = 2, EFFECTS); break;
+    case OP_set_name: APPLY(set_name, 1, Nothing, .keeps = 1, EFFECTS); break;
     case OP_define_field:
         if ((index = it->field_numbers[at - function->byte_code_buf])) APPLY(fill_field, 2, Nothing, .keeps = 1, .takes = 1, .detail = index - 1);
         else APPLY(add_field, 2, Nothing, .keeps = 1, .takes = 1, EFFECTS);
@@ -364,6 +369,8 @@ static bool describe_instruction(Outline *it) {
         break;
     }
     case OP_for_of_next: describe_in_memory(it, stencil_for_of_next, at[1]); break;
+    case OP_for_of_start: describe_in_memory(it, stencil_for_of_start, 0); break;
+    case OP_iterator_close: describe_in_memory(it, stencil_iterator_close, 0); break;
     case OP_to_object: describe_in_memory(it, stencil_to_object, 0); break;
     case OP_check_ctor: describe_in_memory(it, stencil_check_ctor, 0); break;
     // These jump in ways that the steps cannot.
@@ -439,7 +446,7 @@ static void describe_function(JSFunctionBytecode *function, const uint64_t *secr
     wanted_heights = NULL;
     Outline outline = {function, heights, is_target, field_numbers, .origin = secret ? code : NULL}, *it = &outline;
     describe_ends(it, survey(it), secret);
-    for (it->at = code; it->at < code + length; it->at = it->next) {
+    for (it->at = code; it->at < code + length; it->previous = it->at, it->at = it->next) {
         it->next = after(it->at);
         if (heights[it->at - code] == 0xffff) continue;
         if (is_target[it->at - code]) STEP(Label, .detail = it->at - code), it->has_just_tested = false;

@@ -37,7 +37,7 @@ use tidewell_model::{CodeHash, DocId, Json, Name, Text};
 pub use dead_zones::with_dead_zones;
 pub use parts::for_bundler;
 pub use renewal::{Renewals, STAMP};
-pub use worker::Workers;
+pub use worker::{Workers, give_way};
 
 use crate::calls::{Job, Task};
 use crate::{Sandbox, SandboxRunner, stack};

@@ -185,10 +185,18 @@ fn answer(request: Request) -> Vec<u8> {
     match request {
         Request::Strip(source) => encode(&strip::strip(&source)),
         Request::Translate { steps, first_place } => {
-            // That cannot be undone, so the worker ends afterwards. If it fails, the work only has the usual priority.
-            setpriority_process(None, HOT_NICENESS).ok();
+            // That cannot be undone, so the worker ends afterwards.
+            give_way();
             encode(&hot::machine_code(&steps, first_place).map_err(|error| format!("{error:#}")))
         }
+    }
+}
+
+/// Lowers the calling thread's priority. Elsewhere than on Linux that would lower the whole process's.
+pub fn give_way() {
+    if cfg!(target_os = "linux") {
+        // If it fails, the work only has the usual priority.
+        setpriority_process(None, HOT_NICENESS).ok();
     }
 }
 

@@ -96,6 +96,7 @@ pub fn note_run(shared: &Arc<Shared>, run: &Run, counts: &[[[u8; 4]; 2]], is_res
         let order = sum.take(heat::LEAST_TIMES);
         let (owned, code, heat) = (shared.clone(), code.clone(), heat.clone());
         let compile = move || {
+            compile::give_way();
             let outcome = replace_image(&owned, &code, order);
             if let Err(error) = &outcome {
                 tracing::warn!("a program's hot functions stay interpreted: {error:#}");
