@@ -21,8 +21,8 @@ use tidewell_sandbox::{Compiling, Config, Sandbox};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const SOURCES: usize = 5000;
-const ROUNDS: usize = 249;
-const ROUND: Duration = Duration::from_millis(2);
+const ROUNDS: usize = 49;
+const ROUND: Duration = Duration::from_millis(20);
 
 /// The handler or derived value in `small.ts`, how many sources take turns, and how many threads run.
 const CASES: [(&str, usize, usize); 9] = [

@@ -96,7 +96,10 @@ fn set_aside(mut source: String, name: &str) -> Result<String> {
         bail!("the engine does not define {name} once")
     };
     let kind = source[start..at].replace("static ", "").replace("no_inline ", "").replace("inline ", "");
-    let heads = format!("{};\nstatic __attribute__((noinline, unused)) {kind}engine_", source[start..end].replace("no_inline ", ""));
+    let heads = format!(
+        "{};\nstatic __attribute__((noinline, unused)) {kind}engine_",
+        source[start..end].replace("no_inline ", "")
+    );
     source.replace_range(start..at, &heads);
     Ok(source)
 }

@@ -137,8 +137,8 @@ pub const ENGINE: &[(&str, &str)] = &[
     ("if (JS_IsUndefined(flags1)) {\n            bc = js_dup(", "if (JS_IsUndefined(flags1) || has_flags(pat, flags1)) { bc = js_dup("),
     // Most of a text can be searched sixteen bytes at a time.
     ("count = 0;\n        for (pos = 0; pos < len; pos++) {", "count = 0; for (pos = ascii_prefix(src, len); pos < len; pos++) {"),
-    ("uint8_t is_HTMLDDA : 1;", "$0 uint8_t frameless : 7;"),
-    ("p->is_HTMLDDA = 0;", "$0 p->frameless = 0;"),
+    ("uint8_t is_HTMLDDA : 1;", "$0 uint8_t frameless : 6, is_from_load : 1;"),
+    ("p->is_HTMLDDA = 0;", "$0 p->frameless = p->is_from_load = 0;"),
     ("uint32_t prop_hash_seed : 31;", "uint32_t is_kept : 1, prop_hash_seed : 30; JSShape *successor;"),
     ("sh->prop_hash_seed = rt->prop_hash_seed;", "sh->is_kept = sh->prop_hash_seed = 0, sh->successor = NULL;"),
     ("sh->is_hashed = false;\n    if (sh->proto) {", "sh->is_kept = false, sh->successor = NULL; $0"),

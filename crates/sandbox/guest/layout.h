@@ -31,5 +31,6 @@ static void settle_shapes(void) {
 static void lay_out(void) {
     settle_atoms();
     settle_shapes();
+    mark_loaded_objects();
     renew_nursery();
 }

@@ -13,13 +13,23 @@ static int shapes_to_build;
 // Those of `{}`, of an array's iterator, of a function and of a function with a prototype. NULL until the engine is set up.
 static JSShape *empty_shape, *iterator_shape, *function_shapes[2];
 
-static void start_keeping_shapes(void) { shapes_to_build = SHAPES_BUILT_UNKEPT + SHAPES_KEPT; }
+// A shape holds its prototype, so only those are kept whose prototype is older than the run.
+static void mark_loaded_objects(void) {
+    struct list_head *link;
+    list_for_each(link, &rt->gc_obj_list) {
+        JSObject *object = (JSObject *)link;
+        if (JS_GC_TYPE(link) == JS_GC_OBJ_TYPE_JS_OBJECT && !object->is_from_load) object->is_from_load = true;
+    }
+}
+
+static void start_keeping_shapes(void) { mark_loaded_objects(), shapes_to_build = SHAPES_BUILT_UNKEPT + SHAPES_KEPT; }
 
 // A shape that is shared never changes, so one that is kept can be known by its address.
 static void keep_for_good(JSShape *shape) { js_dup_shape(shape)->is_kept = true; }
 
 static void keep_shape(JSShape *shape) {
     if (shape->is_kept || shapes_to_build == 0 || !shape->is_hashed || shape->prop_count > KEPT_SHAPE_KEYS) return;
+    if (shape->proto && !shape->proto->is_from_load) return;
     if (--shapes_to_build < SHAPES_KEPT) keep_for_good(shape);
 }
 

@@ -61,11 +61,34 @@ INLINE JSValue join_short(JSString *left, JSString *right) {
     return JS_MKPTR(JS_TAG_STRING, both);
 }
 
+// The engine copies a text of up to 8 KB for each piece that is added to it. Here the result is the start of a buffer
+// with room to spare, which no program has. Adding to the longest such start changes none of the others.
+static no_inline JSValue extend(JSString *left, JSString *right) {
+    JSStringSlice *slice = (JSStringSlice *)(left + 1);
+    JSString *buffer = left->kind == JS_STRING_KIND_SLICE && slice->start == 0 ? slice->parent : NULL;
+    uint32_t length = left->len + right->len;
+    // `hash_next` is 0 in any other string that is no name. In a buffer it is the room.
+    if (buffer && !buffer->atom_type && buffer->len == left->len && length <= buffer->hash_next) {
+        JS_REF_COUNT(buffer)++;
+    } else {
+        uint32_t room = length + length / (buffer ? 4 : 16);
+        (buffer = make_string(room))->hash_next = room;
+        memcpy(buffer + 1, str8(left), left->len);
+    }
+    memcpy((char *)(buffer + 1) + left->len, str8(right), right->len);
+    buffer->len = length;
+    JSString *start = make_string(sizeof *slice);
+    start->kind = JS_STRING_KIND_SLICE, start->len = length;
+    *(JSStringSlice *)(start + 1) = (JSStringSlice){buffer, 0};
+    return JS_MKPTR(JS_TAG_STRING, start);
+}
+
 // The engine adds to the left one in place, if nothing else has it and its block has room.
 INLINE JSValue JS_ConcatString2(JSContext *realm, JSValue left, JSValue right) {
     JSString *a = JS_VALUE_GET_STRING(left), *b = JS_VALUE_GET_STRING(right);
-    if (a->is_wide_char || b->is_wide_char || JS_REF_COUNT(a) == 1) return engine_JS_ConcatString2(realm, left, right);
-    JSValue both = join_short(a, b);
+    bool is_long = a->len > JS_STRING_ROPE_SHORT_LEN;
+    if (a->is_wide_char || b->is_wide_char || (JS_REF_COUNT(a) == 1 && !is_long)) return engine_JS_ConcatString2(realm, left, right);
+    JSValue both = is_long ? extend(a, b) : join_short(a, b);
     return release(left), release(right), both;
 }
 

@@ -198,3 +198,19 @@ fn known_issue_made_code_names_a_default_whose_target_is_in_brackets() {
         r#""g""#
     );
 }
+
+#[test]
+fn adding_to_a_long_text_changes_no_earlier_state_of_it() {
+    let source = "function go() {
+        let text = '', parts = [], states = [];
+        for (let n = 0; n < 3000; n++) {
+            states.push([text, text + '!', parts.length]);
+            parts.push(n === 2500 ? '€' : String(n));
+            text += parts[n];
+        }
+        const names = Object.fromEntries(states.map(([text, , count]) => [text + '?', count]));
+        return states.filter(([text, branch, count]) => text !== parts.slice(0, count).join('') || branch.slice(0, -1) !== text
+            || !branch.endsWith('!') || names[text + '?'] !== count || JSON.parse(JSON.stringify(text)) !== text
+            || count % 100 === 2 && count < 2500 && (!/^\\d+$/.test(text) || BigInt(text) !== BigInt(text.split('').join('')))).length }";
+    assert_eq!(outcome_of_both(source), "0");
+}

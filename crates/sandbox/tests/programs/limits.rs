@@ -250,3 +250,12 @@ fn a_module_that_logs_is_evaluated_once_for_an_indexs_batch_and_is_fresh_for_eac
         }
     }
 }
+
+#[test]
+fn prototypes_that_a_run_makes_and_drops_are_freed() {
+    for make in ["Object.create({ text }).own = 1", "new (class { static text = text; own = 1 })"] {
+        let body =
+            format!("for (let n = 0; n < 500; n++) {{ const text = 'a'.repeat(4e5 + n); {make} }} return 1");
+        assert_eq!(Space::unhurried().result(&body), "1", "{make}");
+    }
+}
