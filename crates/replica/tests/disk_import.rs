@@ -18,7 +18,7 @@ const ROWS: u64 = 4_000;
 fn open(folder: &Path) -> DiskEngine {
     let engine = Disk::open(&DataFolder::lock(folder, "store").unwrap().into(), 64 << 20).unwrap().engine;
     // So that files have 256 KiB.
-    engine.note_free_disk(20 << 20);
+    engine.note_free_disk(6 << 20);
     engine
 }
 

@@ -57,11 +57,11 @@ pub struct Limits {
 }
 
 impl Limits {
-    /// Each file is kept open, so `state_bytes` must not fall into too many.
+    /// A batch makes a job for each stack, and each job goes through the list of all files. So `state_bytes` must not fall
+    /// into too many.
     pub fn fitting(free_bytes: u64, state_bytes: u64) -> Self {
-        let roomy = (state_bytes / 256).max(64 << 20);
-        let file_bytes = roomy.min(free_bytes / 64).max(state_bytes / 500).max(32 << 10);
-        Self { file_bytes: 1 << file_bytes.ilog2(), batch_bytes: free_bytes / 8 }
+        let file_bytes = (free_bytes / 24).clamp(32 << 10, 64 << 20).max(state_bytes / 256);
+        Self { file_bytes, batch_bytes: free_bytes / 8 }
     }
 
     /// A larger stack is split before it is merged.

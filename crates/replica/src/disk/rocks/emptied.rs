@@ -9,9 +9,9 @@ use rocksdb::ReadOptions;
 use tidewell_model::SpaceHash;
 use tidewell_model::storage::{HashRange, Table};
 
+use super::Rocks;
 use super::files::bytes_of;
 use super::keys::{bounded, end_key, row_key};
-use super::{Rocks, Sizes};
 use crate::EngineWrite;
 
 /// A compaction takes the whole first level along, so it must free at least this much, and this part of the store.
@@ -37,7 +37,8 @@ pub struct Shrinkage {
 /// What is not yet worth a compaction.
 #[derive(Default)]
 pub(super) struct Gathered {
-    spaces: Sizes,
+    /// The bytes of ranges of emptied spaces.
+    spaces: BTreeMap<(SpaceHash, SpaceHash), u64>,
     /// The deleted ranges that still have rows in files, each with its tombstone's sequence and those rows' bytes.
     ranges: Vec<(Vec<u8>, Vec<u8>, u64, u64)>,
 }

@@ -1,5 +1,7 @@
 //! Scans that ask the files' filters for their family.
 
+use std::collections::BTreeMap;
+
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rocksdb::SstFileWriter;

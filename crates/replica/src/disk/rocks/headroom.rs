@@ -114,6 +114,7 @@ impl Rocks {
         self.leisure.set_behind(backlog.is_some());
         *self.headroom.measured.lock() =
             Measured { limits, claim: claim.saturating_sub(written), new_bytes, fill, backlog };
+        self.renew_sizes(bytes_of(files.all()));
         if limits != before.limits {
             self.compaction.wake();
         }

@@ -26,10 +26,11 @@ mod plan;
 mod rewrite;
 mod run_writer;
 mod scrub;
+mod sizes;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -41,8 +42,8 @@ use parking_lot::Mutex;
 use rocksdb::{
     DB, DBRawIterator, ErrorKind, IngestExternalFileOptions, Options, ReadOptions, Snapshot, properties,
 };
-use tidewell_model::storage::{HashRange, Period, ReadError, Scan, Table, View};
-use tidewell_model::{ShardId, SpaceHash};
+use tidewell_model::ShardId;
+use tidewell_model::storage::{Period, ReadError, Scan, Table, View};
 
 use self::bad_files::BadFileList;
 pub use self::bad_files::is_failed_read;
@@ -69,17 +70,13 @@ const NEW_FILE: &str = "incoming";
 const STEPS_BEFORE_A_SEEK: usize = 64;
 const COMPACTION_POLL: Duration = Duration::from_millis(5);
 
-type Sizes = BTreeMap<(SpaceHash, SpaceHash), u64>;
-
 pub struct Rocks {
     db: DB,
     pub(super) folder: Arc<DataFolder>,
     /// The caller of [`Rocks::write`] tells it how much time there is.
     pub leisure: Leisure,
     compaction: compaction::Compaction,
-    /// Measuring searches every file, and an idle store asks several times a second. So the answers are kept,
-    /// with the number of the set of files that they hold for.
-    sizes: Mutex<(u64, Sizes)>,
+    sizes: Mutex<sizes::Sizes>,
     periods: Mutex<BTreeSet<Period>>,
     bad_files: Arc<BadFileList>,
     headroom: headroom::Headroom,
@@ -254,25 +251,6 @@ impl Rocks {
                 Ok((group, record.into()))
             })
             .collect()
-    }
-
-    /// Counts what has left the buffers.
-    pub fn size(&self, range: HashRange) -> u64 {
-        let (files, sizes) = &mut *self.sizes.lock();
-        let current = self.count(properties::CURRENT_SUPER_VERSION_NUMBER);
-        if std::mem::replace(files, current) != current {
-            sizes.clear();
-        }
-        *sizes.entry((range.first, range.last)).or_insert_with(|| self.measure(range))
-    }
-
-    fn measure(&self, range: HashRange) -> u64 {
-        let end = [range.last.to_be_bytes(), [0xff; 8]].concat();
-        let tables = Table::OF_SHARDS.into_iter().chain(self.periods().into_iter().map(Table::Period));
-        let spans: Vec<_> =
-            tables.map(|table| (row_key(table, &range.first.to_be_bytes()), row_key(table, &end))).collect();
-        let ranges: Vec<_> = spans.iter().map(|(start, end)| rocksdb::Range::new(start, end)).collect();
-        self.db.get_approximate_sizes(&ranges).into_iter().sum()
     }
 
     pub fn snapshot(self: &Arc<Self>) -> RocksSnapshot {

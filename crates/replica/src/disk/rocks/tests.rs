@@ -2,6 +2,8 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::Instant;
 
+use tidewell_model::storage::HashRange;
+
 use super::*;
 use crate::disk::tuning::BATCH_FILES;
 
@@ -495,7 +497,7 @@ fn compactions_that_lag_claim_at_most_half_of_the_free_disk() {
 fn a_dropped_copy_loses_its_own_files_unread_and_no_other_is_rewritten() {
     let dir = tempfile::tempdir().unwrap();
     let rocks = open(dir.path());
-    rocks.note_free_disk(64 << 20);
+    rocks.note_free_disk(24 << 20);
     write_noise(&rocks, 0..400);
     assert!(rocks.rewrite());
     let (before, [start, end]) =
@@ -522,7 +524,7 @@ fn a_dropped_copy_loses_its_own_files_unread_and_no_other_is_rewritten() {
 fn files_that_all_overlap_are_parted_into_small_stacks_and_keep_their_rows() {
     let dir = tempfile::tempdir().unwrap();
     let rocks = open(dir.path());
-    rocks.note_free_disk(16 << 20);
+    rocks.note_free_disk(6 << 20);
     let key = |row: u64| [7, row].map(u64::to_be_bytes).concat();
     let value =
         |edition: u64| [vec![edition as u8], Vec::from_iter(rand::random_iter().take(10_000))].concat();
