@@ -9,7 +9,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender, select};
-use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
+use parking_lot::{Mutex, ReentrantMutex, RwLock, RwLockWriteGuard};
 
 use super::Rocks;
 use super::cutter::cutting;
@@ -30,6 +30,8 @@ const MOST_HELPERS: usize = 3;
 const MERGES_IN_ESTIMATE: f64 = 4.0;
 
 pub(super) struct Compaction {
+    /// Held from planning jobs until they have run. An import and a wipe plan their own.
+    planning: ReentrantMutex<()>,
     /// Shared by jobs, and held alone by whoever adds or unlinks files below the first level.
     turn: RwLock<()>,
     /// There is a [`Compactor`], and it has not just failed. Otherwise nobody may wait for it.
@@ -58,7 +60,8 @@ impl Outlook {
 impl Default for Compaction {
     fn default() -> Self {
         let ((wake, woken), outlook) = (crossbeam_channel::bounded(1), Outlook::after_a_batch(1.0).into());
-        Self { turn: RwLock::default(), is_working: false.into(), outlook, wake, woken }
+        let (planning, turn) = Default::default();
+        Self { planning, turn, is_working: false.into(), outlook, wake, woken }
     }
 }
 
@@ -139,6 +142,7 @@ fn work(rocks: &Rocks, shrinkages: &Receiver<Shrinkage>) {
 impl Rocks {
     /// Up to one batch. Each part is tried even if another fails, so that a bad file holds up only its own stack.
     fn compact_once(&self) -> Result<(), String> {
+        let _planning = self.compaction.planning.lock();
         let tidied = [self.settle(), self.run_all(|it| it.dropping(self.oldest_read())), self.shrink()];
         if self.is_batch_due() {
             let outdating = self.outlook().outdating;
@@ -201,6 +205,7 @@ impl Rocks {
     /// Merges all that has been written to these keys into the last level, which leaves out what was replaced or deleted.
     /// With `is_thorough`, no old file stays.
     pub(super) fn merge_keys(&self, keys: Range<&[u8]>, is_thorough: bool) -> Result<(), String> {
+        let _planning = self.compaction.planning.lock();
         let newest = self.files().new.last().map(|file| file.name.clone());
         while self.files().new.iter().any(|file| Some(&file.name) == newest.as_ref()) {
             self.settle()?;
