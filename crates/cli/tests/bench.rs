@@ -45,7 +45,7 @@ fn tidewell_answers_rightly_on_new_data_and_again_on_the_same() {
 
 #[test]
 fn an_aged_cluster_answers_rightly_while_its_oldest_keys_expire() {
-    let report = bench("tidewell --scale 0.001 --rate 200 --aged 20000", &[]);
+    let report = bench("tidewell --scale 0.005 --rate 200 --aged 20000", &[]);
     assert!(report.stages[0].commit.count() > 200 && report.stages[0].effect.count() > 0);
 }
 

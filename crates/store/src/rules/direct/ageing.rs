@@ -5,7 +5,7 @@ use tidewell_model::outbox::{Mark, RowPlace};
 use tidewell_model::request::Past;
 use tidewell_model::{Json, Leadership, Name, Text};
 
-use crate::format::rows::{FirstAnswer, MARKS, OutboxEnds};
+use crate::format::rows::{FirstAnswer, OutboxEnds};
 use crate::part;
 use crate::problem::{Problem, Result};
 use crate::rules::{Edit, KeyClaim};
@@ -47,7 +47,7 @@ impl Edit<'_, part::Ageing> {
         if partner != self.space() && self.inbox().mark_of(partner)? == Mark::default() {
             let mut mark = Mark::default();
             mark.advance_to(last);
-            self.inbox().put(&MARKS, partner, &mark);
+            self.inbox().set_mark(partner, &mark);
         }
         Ok(())
     }

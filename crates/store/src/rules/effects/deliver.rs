@@ -70,8 +70,7 @@ impl Edit<'_, part::Inbox> {
             || self.exchanges_farewells_with(source)
                 && self.row_of_partner(&MARKS, |cache| cache.marks_mut(), source)?.is_none()
         {
-            self.put(&MARKS, source, &mark);
-            self.cache.marks_mut().set(source, &mark);
+            self.set_mark(source, &mark);
         }
         Ok(mark.with(earlier))
     }
@@ -83,6 +82,11 @@ impl Edit<'_, part::Inbox> {
             && (self.queue().is_behind(&letter.program, limits::PENDING_EVENTS_FOR_EFFECTS)
                 || self.quota().standing(&letter.program)? == Standing::Full);
         Ok(is_behind || !self.quota().has_room_for(Growth::Arrival)?)
+    }
+
+    pub(in crate::rules) fn set_mark(&mut self, source: &Name, mark: &Mark) {
+        self.put(&MARKS, source, mark);
+        self.cache.marks_mut().set(source, mark);
     }
 
     pub fn mark_of(&mut self, source: &Name) -> Result<Mark> {
@@ -294,9 +298,7 @@ impl Edit<'_, part::Inbox> {
     /// Nothing else tells which of the source's rows have arrived, so it is to set all of them aside.
     pub fn give_up_mark(&mut self, source: &Name) {
         if self.mark_of(source).is_err_and(|it| it.is_damage()) {
-            let lost = Mark::lost(self.setting.leadership);
-            self.put(&MARKS, source, &lost);
-            self.cache.marks_mut().set(source, &lost);
+            self.set_mark(source, &Mark::lost(self.setting.leadership));
         }
     }
 }
