@@ -41,6 +41,16 @@ For the last, all that three runs had called was compiled before the timing.
 
 Tiny handlers gained 3 to 7%, and not the third that was hoped for: the small run took 17.8 µs and takes 16.6, and a derived value 6.8 and 6.6.
 
+**The whole cluster** ran `bench packages --scale 0.25` at 4,000 events a second, more than it can take, with three nodes on two cores each. Both were built without a profile, and the old one is 1b8253b4.
+
+| | Completed a second | An event's CPU, µs | Of that in lanes |
+|---|---|---|---|
+| Before | 1,387 | 3,858 | 3,528 |
+| After | 3,701 | 1,130 | 1,007 |
+
+At 500 a second on three shared cores, lanes took 2,885 µs and 1,227, and every answer was right. That handler takes 2,400 µs in a loop before, and 940 after. It goes through
+2.5 MB of machine code, most of it once, so we take it to be bound by fetching that.
+
 ## Where the time went, and the roofline
 
 | Handler | Before |
@@ -100,6 +110,9 @@ alone unless a run makes 1,000 calls, since it would need a machine of its own.
 What is left to learn, and only by taking over the engine, is which of the module's own functions are hot, and whether a text that one already knows has been compiled.
 A program's CPU time shows the same. So a run that is close to its CPU limit can fail cold and pass hot.
 
+The comparison with Node.js runs each topic in the interpreter and compiled, and has two more: patterns as literals, and expressions that runs make from text. Beyond the suite's seeds,
+150 of statements, 150 of patterns and 60 of expressions agreed when compiled.
+
 ## Marks
 
 A mark now covers 64 bytes of the next card, and a write within 48 bytes of an address that every path has marked needs none. Setting up a frame or an object
@@ -108,6 +121,7 @@ takes two marks in place of a dozen. This came with the compiler, and was not me
 ## What failed, and wrong guesses
 
 - We kept the first shape of every prototype, and so the prototype. A loop that made a class for each item ran out of memory. Now only prototypes that are older than the run count.
+- The short path for `in` turned the engine's -1 into `true`, and so lost what a proxy's trap threw. The conformance suite test262 showed it, and our comparison with Node.js had no such trap.
 - We charged a frame 128 bytes, guessing that the interpreter's took less. It takes about 240, so the real stack ran out first, and sooner in the interpreter.
 - Doubling the heat that each further compilation needs would have left a program's later handlers interpreted. Code is now added in pieces, and only an attempt in vain doubles it.
 - We expected kept bytecode to bring the small validation near its aim. It still builds the text of its function in each run, and fills a dozen lazy fields. Those are the program's own state. With one call of the schema at the top level they are in the snapshot, and it takes 31 µs.

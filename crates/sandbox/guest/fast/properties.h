@@ -66,7 +66,7 @@ int JS_HasProperty(JSContext *realm, JSValueConst value, JSAtom key) {
         if (found && (found->flags & JS_PROP_TMASK) == JS_PROP_VARREF) break;
         if (found) return true;
     }
-    return object && engine_JS_HasProperty(realm, as_value(object), key);
+    return object ? engine_JS_HasProperty(realm, as_value(object), key) : false;
 }
 
 // The atom that a value is already, without counting it, or JS_ATOM_NULL.

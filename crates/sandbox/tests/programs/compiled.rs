@@ -2,6 +2,7 @@
 
 use tidewell_model::EventErrorCode::LimitExceeded;
 use tidewell_model::run::{Runner, Step};
+use tidewell_sandbox::{Compiling, Config, Sandbox};
 
 use crate::support::*;
 
@@ -32,6 +33,22 @@ fn a_compiled_run_sees_nothing_of_an_earlier_one() {
     for (tenant, word) in [("acme", "\"secret\""), ("other", "\"b\""), ("acme", "\"c\"")] {
         (space.name, space.event.payload) = (name(tenant), json(word));
         assert_eq!(space.handle(&code).outcome, Ok(json(r#"[0,1,0,"",0,0,[1,"undefined"],1,0]"#)));
+    }
+}
+
+#[test]
+fn modules_that_take_turns_in_one_machine_each_run_their_own_code() {
+    let config = Config { compiling: Compiling::AtOnce, paused_bytes: 1, ..Config::new([7; 32], 1) };
+    let mut space = Space { runner: Sandbox::new(config).unwrap().runner(), ..Space::new() };
+    // Their functions have the same places in the table, and the first has more of them.
+    let modules = [
+        ("return [1, 2].map((it) => it * 2).filter((it) => /4/.test(it))", "[4]"),
+        ("return new Function('return 7')()", "7"),
+        ("return 'abc'.replace(/b/, () => 'x')", r#""axc""#),
+    ];
+    let modules = modules.map(|(body, result)| (program(body), json(result)));
+    for (code, result) in modules.iter().cycle().take(300) {
+        assert_eq!(space.handle(code).outcome.as_ref(), Ok(result));
     }
 }
 
@@ -68,6 +85,12 @@ fn errors_have_the_same_messages_and_stacks() {
         ("early; let early", "early is not initialized"),
         ("1n + o.n", "BigInt"),
         ("'a' in o.n", "invalid 'in' operand"),
+        ("'a' in new Proxy({}, { has() { throw new Error('a trap') } })", "a trap"),
+        ("Reflect.has(Object.create(new Proxy({}, { has() { throw new Error('a trap') } })), 'a')", "a trap"),
+        (
+            "({}) instanceof Object.setPrototypeOf(() => {}, { get [Symbol.hasInstance]() { throw new Error('a getter') } })",
+            "a getter",
+        ),
         ("for (const x of [1]) { const [y] = x }", "not iterable"),
         ("Object.freeze(o).n = 2", "read-only"),
         ("new Function('o', '\\n return o.x.y')(o)", "property 'y' of undefined"),
