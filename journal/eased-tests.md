@@ -87,3 +87,21 @@ The simulator still plays the operator after a restore, in three cases for which
 | `writers_are_slowed_…` | The first workload is back as a further step. Its rare writes let the copy catch up, so it demands that, and that nobody is slowed. |
 | `new_partners_cost_no_read_…` | Exactly the 16 or 64 partners that pay for the list may cost reads. |
 | The judge of withheld answers | The seq must have leapt between the request and its reply. A listed failure has no seq, so any later leap still excuses one. |
+
+## Replaced for time, `merged` and accounts
+
+A second reader compared each test with the one that it replaced. None had its limits changed to hide a failure, but some demand less.
+
+| Test | Verdict |
+|---|---|
+| `each_trigger_that_a_derived_values_old_value_…` | As strict. It compares the whole payload, which is again the one that a35585d0 demanded. Two new tests demand `merged` where it belongs. |
+| `many_confined_indexes_do_not_restart_…`, `a_way_back_that_stays_slow_…`, `a_held_timer_takes_its_delay_…` | Stricter. The first two demand the right value in the known issue's own scenario, and the third has lost its extra 500 ms. |
+| The two known issues of late cancels | Stricter. A late cancel must not count, to the millisecond after clocks went back. The first now deploys code that names `delayMs` and `key`, and a neighbour covers other code. |
+| The two tests of `fell_behind_at` | Rightly gone, with the field. |
+| `a_cancel_goes_by_two_stamps_…`, and the successors of `a_stamp_without_referees_stands_unless_…` | **Weaker for code without those two words.** After a restart among five machines, its first timer's cancel had to be decided, and may now be listed. The old answer could be wrong. Referees for every event would decide it rightly, so this is a [choice of cost](never-store-a-doubt.md#a-spaces-first-timer-with-a-key), and no limit of clocks. |
+| `its_own_spaces_sends_reach_a_program_that_is_cut_off_…` | **Weaker for the owner**, whose writes had to pass through all 80 sends, and are now refused once the space holds 3.5 times its size. Stricter for the sends, of which none may bounce. |
+| `a_racing_clock_beside_a_dead_machine_…` | **Weaker than its script.** That set and cancelled the timers while the machine was dead, which now gets 503. It also failed if a cancel came too late to be judged. The test passes even if all 24 do, and then allows a timer that never fires. An early timer still fails it. |
+| `a_slow_clock_beside_a_dead_machine_…` | As strict about signatures, with 2 s in place of 300. **It does not post** while the machine is dead, for the same reason. |
+
+`a_link_that_stays_slow_commits` gives a write eleven seconds, where the gateway waits for five. So it passed at 850 ms each way, while three real nodes answered every post with 503.
+With 750 ms, a35585d0 answered all 128 posts in about 3 s. At 5371aa9b, 60 of 72 got 503, though each ran once. The links were delayed by proxies on loopback.
