@@ -49,7 +49,8 @@ CPU is that of the threads that an event passes. Latencies are the medians of th
 **The period is the largest lever,** at about 30 µs for each ms of median latency. On one machine a commit takes about 1 ms, and a longer tick would be most of the wait. Between machines the client and the follower each add a round trip
 anyway, and packets are dear. So a busy node's floor is now four times what its commits take beyond their syncs, between 3 and 10 ms. Nodes of one or two cores could never keep enough cores busy to reach the longer period of a crowded machine, and now do.
 
-**Gathering** (`node/cores/gathering.rs`) holds what no commit waits for. It goes with anything else for its node, and otherwise all together, after half a period for each peer and at most 20 ms.
+**Gathering** (`node/cores/gathering.rs`) holds what no commit waits for. It goes with anything else for its node, and otherwise all together, after half a period for each peer and at most 8 ms.
+That was 20 ms in these runs, and too long: on twelve machines, effects then missed their 100 ms even where commits took 52. Under a tick of 10 ms or more, a node now writes to each peer about once a tick, so the floor of 400 above is not reached.
 One-core nodes have three events in a tick, so there was little to gather in these runs. All channels of a node's watches are now renewed at the same moment, which was not timed alone.
 
 **The echo** lets a leader sync while its follower does. A leader whose syncs take under an eighth of its period now asks for none, and syncs once the follower has answered. Raft and the check of the time already allowed that, for the spare follower.
@@ -61,6 +62,13 @@ The price: on four cores, HTTP is capped near 25,000 requests a second, and one 
 
 **The spare follower is called in sooner** (`node/cores/commits.rs`): after twice the usual commit and 2 ms, where it was 20 to 30 ms. Half of a commit's seventeen or so hops are on the follower's machine, and a host may take any of its cores away.
 Pausing whole nodes for 25 ms showed no difference at the p99, which the paused node's own events decide. So this rests on reasoning.
+
+**All together,** with the 20 ms and with the same days' work on the lanes, nine nodes of one core had 6,300 events a second and 15,000 watchers. It is one run each, in turn.
+
+| | µs an event | Switches | Writes to nodes | TCP segments, in and out | Commit p99 | Effect p99 | Update p99 |
+|---|---|---|---|---|---|---|---|
+| `1b8253b4` | 684 | 8.8 | 1.33 | 8.1 | 24 | 39 | 23 |
+| Afterwards | 572 | 7.1 | 0.83 | 6.7 | 28 | 60 | 38 |
 
 ## By the tick, or at once
 
@@ -88,6 +96,17 @@ the cores that it needs idle, and between machines it would be dearer still. **S
 
 - **Running Raft on whichever thread brings its input** would spare four of those seventeen hops. But applying a large entry would then hold up the links or the next sync.
 - **A least time between two updates on one connection.** The service has seven a second on each, so 40 ms would spare a quarter of them, and take most of the limit's slack.
+
+## What is still missed
+
+**Bytes between nodes stay at 2.85 KB an event,** against a target of 1.8. Of those, 2,780 are the log's entries on their way to two followers, and 70 are effects. The service's watchers add 550.
+Nothing was built for it. With deltas in the log, a35585d0 sent 1.93 to 1.96 KB, for 5 to 7 µs more of the Raft threads. A delta on the link alone can save no more than that, and costs more: the follower must make the whole value again and compress it for its log.
+It would also need a base that both ends are known to have, which means a cache of 30 s of documents for each link, or a read of the follower's state before each append. In the nine machines' profile, the tunnel's time went to packets and wakings, and under a twentieth of it to copying bytes.
+
+**An idle node takes more CPU** than at a35585d0: 1.6% of a core against 1.0, on a crowded machine. About 0.25 of that is the Raft thread, the lanes and the readers, which have four times the shards to look at. Another 0.3 came from keeping membership on the clients' thread, and it has since moved to the links'.
+
+**`tenant` still fills its lane.** On one node of eight cores, beside compilers, commits had a p99 of 120 ms and updates of 159, where a35585d0 had 276 and 321. Other spaces' p99 was 45 to 56 ms, against 15 to 28 alone. All watches were current 4.6 s after a reconnect.
+The threads for clients and watchers took a fifth of a core each, so the distance is [the lane's](a-large-tenant.md#what-is-left). A failover was not run.
 
 ## Wrong guesses
 

@@ -11,7 +11,8 @@ use tidewell_model::request::{Request, Response};
 use tidewell_model::{Message, NodeId, mark};
 
 const WRITES_PER_TICK: u32 = 2;
-const LONGEST: Duration = Duration::from_millis(20);
+/// Under a node's longer ticks, each commit's messages thus leave at once. Effects then have no time to spare.
+const LONGEST: Duration = Duration::from_millis(8);
 
 /// Times are counted from the start of the process.
 #[derive(Debug, Default)]
@@ -97,11 +98,11 @@ mod tests {
     #[test]
     fn messages_wait_longer_among_more_nodes_and_nothing_overtakes_them() {
         let gathering = &mut Gathering::default();
-        assert_eq!(sent(gathering, 100, 4, "abcdef"), "abcdef", "the first after a rest");
-        assert_eq!(sent(gathering, 104, 4, "abmc"), "m");
-        assert_eq!(gathering.due_at(), Some(Duration::from_millis(112)));
-        assert_eq!(sent(gathering, 105, 4, "Bbc"), "bBb");
-        assert_eq!(sent(gathering, 112, 4, ""), "acc");
+        assert_eq!(sent(gathering, 100, 2, "abcdef"), "abcdef", "the first after a rest");
+        assert_eq!(sent(gathering, 102, 2, "abmc"), "m");
+        assert_eq!(gathering.due_at(), Some(Duration::from_millis(106)));
+        assert_eq!(sent(gathering, 103, 2, "Bbc"), "bBb");
+        assert_eq!(sent(gathering, 106, 2, ""), "acc");
         assert_eq!(sent(gathering, 116, 0, "ab"), "ab");
         assert_eq!(sent(gathering, 116, 0, "ab"), "ab", "a node that does not tick holds nothing back");
     }
