@@ -30,21 +30,26 @@ mod watch_memory;
 // What the spaces of a thread share.
 mod context;
 
-// The parts of a space.
+// The parts of a space follow. First its lease,
 mod lease;
 
+// and its copy of the store's state.
 mod view;
 
+// Output that awaits a commit, events and jobs, and counts of what they use.
 mod gate;
 mod scheduler;
 mod usage;
 
+// Finished runs, turns against clients' writes, and watched queries.
 mod commit;
 mod contention;
 mod watches;
 
+// Derived values and indexes.
 mod graph;
 
+// Clients' reads of those.
 mod reads;
 
 // The steps that join them.

@@ -202,7 +202,7 @@ impl Journal {
         }
     }
 
-    pub fn take_dependents(&mut self, view: &mut View, mut touched: Touched) -> Vec<Run> {
+    pub fn take_dependents(&mut self, view: &View, mut touched: Touched) -> Vec<Run> {
         let mut programs = HashSet::default();
         let depends = |run: &mut Run| {
             let depends = programs.contains(&run.event.program) || run.footprint.is_touched(&touched);

@@ -284,7 +284,7 @@ impl Contention {
     /// Not while a wave is in flight, which might end the turn as it begins.
     pub fn ask_for_turn_if_wanted(
         &mut self,
-        view: &mut View,
+        view: &View,
         scheduler: &mut Scheduler,
         cx: &mut Context,
         has_wave_in_flight: bool,

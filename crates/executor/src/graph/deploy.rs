@@ -1,6 +1,7 @@
 //! Programs come, change and go, and their derived values follow.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use tidewell_model::program::Program;
 use tidewell_model::wave::IdRange;
@@ -24,7 +25,7 @@ impl Deriver<'_> {
         self.watches.if_used(|watches| watches.drop_results_of(self.view, &names));
         self.retry_large_values();
         for (name, new) in programs {
-            let old = self.view.install(name.clone(), new);
+            let old = self.view.install(name.clone(), new.map(Rc::new));
             let lasting = Lasting::of(old.as_deref());
             let stays = old.zip(self.view.program(&name));
             let stays = stays.is_some_and(|(old, new)| old.computes_as(new));
@@ -37,7 +38,7 @@ impl Deriver<'_> {
     }
 
     /// Takes the programs of a space that is opening, whose graph may predate them.
-    pub fn restore_programs(&mut self, programs: impl Iterator<Item = (Name, Program)>) {
+    pub fn restore_programs(&mut self, programs: impl Iterator<Item = (Name, Rc<Program>)>) {
         let (mut named, mut all_exist) = (0, true);
         self.view.reserve_programs(programs.size_hint().1.unwrap_or(0));
         for (name, program) in programs {

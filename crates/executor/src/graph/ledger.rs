@@ -142,7 +142,7 @@ impl Graph {
         if is_stuck && view.is_followed(ix) { StoredNode::Stuck } else { StoredNode::Stale }
     }
 
-    fn stale_mark(&mut self, view: &mut View, ix: CellIx, part: &mut DerivedPart) -> Option<DerivedUpdate> {
+    fn stale_mark(&self, view: &mut View, ix: CellIx, part: &mut DerivedPart) -> Option<DerivedUpdate> {
         let (wanted, cell) = (self.mark_for(view, ix), &mut view.cache[ix]);
         if cell.ledger.stored >= wanted {
             return None;

@@ -43,7 +43,7 @@ impl Graph {
     }
 
     /// A space that is opening has taken all values that the change rows name for new.
-    pub fn forget_stored_newborn(&mut self, view: &mut View) {
+    pub fn forget_stored_newborn(&mut self, view: &View) {
         let is_new = |ix: &CellIx| view.cache[*ix].ledger.stored == StoredNode::Missing;
         let old = self.newborn.values.keys().filter(|id| !self.members.get(*id).is_some_and(is_new));
         Vec::from_iter(old.cloned()).iter().for_each(|id| self.newborn.forget(id));

@@ -48,7 +48,7 @@ impl Scheduler {
         self.portion.used().is_some_and(|portion| portion.is_in_use)
     }
 
-    pub fn charge_to_portion(&mut self, view: &mut View, cx: &Context, event: &Event, outputs: usize) {
+    pub fn charge_to_portion(&mut self, view: &View, cx: &Context, event: &Event, outputs: usize) {
         let is_in_use = self.queue.len() >= BACKLOG && (self.is_yielding() || event.hops.is_far());
         self.portion.if_used(|portion| portion.is_in_use = is_in_use);
         if is_in_use && event.hops.is_far() {

@@ -13,7 +13,7 @@ use crate::view::View;
 
 impl Scheduler {
     /// Whether a derived value that is not ready for the job is to be evaluated over its writes.
-    pub fn evaluates_privately(&mut self, view: &mut View, owner: JobId, cell: CellIx) -> bool {
+    pub fn evaluates_privately(&mut self, view: &View, owner: JobId, cell: CellIx) -> bool {
         let is_stale = view.status_of(cell) != Status::Clean;
         let job = &mut self[owner];
         if job.attempt.writes.is_empty() || is_stale && job.on_stale == OnStale::Wait {

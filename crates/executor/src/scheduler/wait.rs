@@ -46,7 +46,7 @@ impl Scheduler {
     }
 
     /// A handler mostly works on what its program's derived values read, and those will need it next.
-    fn read_ahead_for_handler(&mut self, view: &mut View, id: JobId, name: &Name) {
+    fn read_ahead_for_handler(&self, view: &mut View, id: JobId, name: &Name) {
         let Some(program) = view.program(name) else { return };
         let derived = program.manifest.derived.iter().take(FEW_TO_GUESS_FROM);
         let cells = derived.filter_map(|derived| view.cache.find(&DocId::derived(name, derived)));
@@ -61,7 +61,7 @@ impl Scheduler {
     }
 
     /// A derived value will most likely read what it read last time.
-    fn read_ahead(&mut self, view: &mut View, id: JobId, cell: CellIx) {
+    fn read_ahead(&self, view: &mut View, id: JobId, cell: CellIx) {
         let inputs = view.cache[cell].node.iter().flat_map(|node| &node.inputs);
         let cells = inputs.filter_map(Edge::cell);
         let is_stored = |ix: &CellIx| {
@@ -108,7 +108,7 @@ impl Scheduler {
         self[other].waiters.push(waiter);
     }
 
-    pub fn private_job(&mut self, view: &mut View, owner: JobId, cell: CellIx) -> JobId {
+    pub fn private_job(&mut self, view: &View, owner: JobId, cell: CellIx) -> JobId {
         if let Some(&job) = self[owner].attempt.overlay.get_or_insert_default().jobs.get(&cell) {
             return job;
         }

@@ -142,7 +142,7 @@ impl Space {
         }
         self.deriver().disturb_cells(&changed, Cause::Run { hops });
         footprint.cells().iter().take(CELLS_IN_A_TRAIL).for_each(|&ix| self.view.cache.leave_trail(ix));
-        self.scheduler.charge_to_portion(&mut self.view, cx, &event, handled.effects.len() + writes.len());
+        self.scheduler.charge_to_portion(&self.view, cx, &event, handled.effects.len() + writes.len());
         self.scheduler.note_own_sends(&self.view.lease.name, &event, &handled.effects);
 
         // Direct writes are held until no run is ready.

@@ -6,6 +6,7 @@
 //! nothing but the present view, and the order of finishing is a serial order.
 //!
 //! A space consists of *parts*, which `lib.rs` lists. Each alone sees its fields, and touches another only if it is handed that one.
+//! Where a job needs several, a handle names them: [`Deriver`], [`Answerer`] and [`Publisher`].
 //! This folder has the *steps*, which join them. An event goes through five:
 //!
 //! 1. `feed` puts it in the scheduler's queue.

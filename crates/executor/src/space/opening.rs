@@ -58,7 +58,7 @@ impl Space {
         if !opening.changed_programs.is_empty() {
             self.deriver().retry_large_values();
         }
-        self.graph.forget_stored_newborn(&mut self.view);
+        self.graph.forget_stored_newborn(&self.view);
         if opening.all_stale {
             self.deriver().recompute_all();
             self.waves.send_no_later_than(cx.now);

@@ -110,7 +110,7 @@ impl Space {
         self.start_run(cx, engine, id, program, target)
     }
 
-    fn begin_attempt(&mut self, cx: &mut Context, id: JobId) {
+    fn begin_attempt(&mut self, cx: &Context, id: JobId) {
         if self.scheduler[id].losses.are_too_many() {
             self.contention.shield_if_starved(&self.view, &mut self.scheduler, id, cx.now);
         }

@@ -91,7 +91,7 @@ impl Space {
     fn step<R: Runner>(&mut self, cx: &mut Context, engine: &mut Engine<R>) -> Progress {
         if self.is_contended() {
             self.contention.ask_for_turn_if_wanted(
-                &mut self.view,
+                &self.view,
                 &mut self.scheduler,
                 cx,
                 self.waves.in_flight(),

@@ -45,11 +45,11 @@ impl Space {
         let (owner, demanded, patron, ticket) = (job.owner(id), job.demanded, job.patron, job.ticket);
         let is_private = match self.view.cache[cell].is_index() {
             true => self.host(owner).lacks_own_entries(cell),
-            false => self.scheduler.evaluates_privately(&mut self.view, owner, cell),
+            false => self.scheduler.evaluates_privately(&self.view, owner, cell),
         };
         let node = self.view.cache[cell].node.as_ref().expect("only a node can be out of date");
         let other = if is_private {
-            self.scheduler.private_job(&mut self.view, owner, cell)
+            self.scheduler.private_job(&self.view, owner, cell)
         } else if let Some(other) = node.job {
             other
         } else if node.awaits_retry && !demanded {

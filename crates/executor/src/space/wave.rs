@@ -148,7 +148,7 @@ impl Space {
         self.on_answer(cx, purpose, Ok(answer));
     }
 
-    pub(super) fn on_wave_answer(&mut self, cx: &mut Context, number: u64, is_decided: bool) {
+    pub(super) fn on_wave_answer(&mut self, cx: &Context, number: u64, is_decided: bool) {
         if self.waves.on_answer(number, is_decided, cx.now) {
             self.view.set_fate_due(is_decided);
             self.view.expect(self.view.seq(), cx.now);

@@ -30,7 +30,7 @@ impl Space {
             mark!("a change dooms the wave in flight");
             self.waves.doom();
         }
-        let withdrawn = self.journal.take_dependents(&mut self.view, touched);
+        let withdrawn = self.journal.take_dependents(&self.view, touched);
         if !withdrawn.is_empty() {
             self.contention.on_withdrawal(
                 cx.now,

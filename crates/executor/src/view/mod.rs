@@ -125,11 +125,11 @@ impl View {
         self.cache[cell].names()
     }
 
-    pub fn install(&mut self, name: Name, program: Option<Program>) -> Option<Rc<Program>> {
-        self.program_bytes += program.size();
-        self.triggers.replace(&name, self.programs.get(&name).map(Rc::as_ref), program.as_ref());
+    pub fn install(&mut self, name: Name, program: Option<Rc<Program>>) -> Option<Rc<Program>> {
+        self.program_bytes += program.as_deref().map_or(0, Size::size);
+        self.triggers.replace(&name, self.programs.get(&name).map(Rc::as_ref), program.as_deref());
         let old = match program {
-            Some(program) => self.programs.insert(name, program.into()),
+            Some(program) => self.programs.insert(name, program),
             None => self.programs.remove(&name),
         };
         self.program_bytes -= old.as_deref().map_or(0, Size::size);

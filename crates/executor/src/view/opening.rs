@@ -5,6 +5,7 @@
 //! change row: the space opens at a snapshot of the change rows that no page of programs is newer than.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use tidewell_model::feed::Change;
 use tidewell_model::load::{Page, Versioned};
@@ -19,7 +20,7 @@ use crate::loader::Want;
 #[derive(Default)]
 pub struct Opening {
     /// Each with the seq at which it was so.
-    programs: BTreeMap<Name, (Seq, Option<Program>)>,
+    programs: BTreeMap<Name, (Seq, Option<Rc<Program>>)>,
     /// Each program's last upgrade. Its config may come with a later page.
     upgrades: BTreeMap<Name, (Seq, Program)>,
     /// The seq of the newest page of programs.
@@ -48,7 +49,7 @@ pub struct Start {
 /// What a space starts from, beside its stored graph.
 pub struct Opened {
     pub seq: Seq,
-    pub programs: Vec<(Name, Program)>,
+    pub programs: Vec<(Name, Rc<Program>)>,
     /// By the change rows, which the stored graph does not reflect yet.
     pub changed_docs: Vec<DocId>,
     pub changed_programs: BTreeMap<Name, Lasting>,
@@ -59,7 +60,7 @@ pub struct Opened {
 impl Opening {
     pub fn learn(&mut self, name: Name, seq: Seq, program: Option<Program>) {
         if self.programs.get(&name).is_none_or(|(known, _)| *known <= seq) {
-            self.programs.insert(name, (seq, program));
+            self.programs.insert(name, (seq, program.map(Rc::new)));
         }
     }
 }
@@ -129,7 +130,7 @@ impl View {
         let mut opening = self.opening.take()?;
         for (name, (seq, new)) in std::mem::take(&mut opening.upgrades) {
             if let Some((_, Some(old))) = opening.programs.get_mut(&name).filter(|(known, _)| *known < seq) {
-                *old = new.with_settings_of(old);
+                *old = new.with_settings_of(old).into();
             }
         }
         let oldest_page = opening.oldest_programs_seq.unwrap_or_default();
