@@ -25,8 +25,8 @@ Without those, the parts fall into layers.
 | Move `struct Space` into a file that imports nothing (*reasoned*) | The circle of imports goes, since a method call needs no import. Nothing becomes safer. So the test counts calls too. |
 | A trait for each part, named in each function's bounds, as Restate's state machine has for its tables (*reasoned*) | There a table has several implementations. Here each would have one, and two parts could not be borrowed at once. |
 | Each layer owns the one below (*reasoned*) | The top still reaches everything. |
-| A part's methods take the lower parts as arguments, as quinn-proto's streams take the pending frames | Chosen. A signature says what may change, and what may only be read. |
-| A struct of references, where that would be three or more arguments on dozens of methods | Chosen for three jobs: `Deriver`, `Answerer` and `Publisher`. |
+| A part's methods take the lower parts as arguments | Chosen. A signature says what may change, and what may only be read. |
+| A struct of references, where that would be three or more arguments on dozens of methods, like quinn-proto's `SendStream` | Chosen for three jobs: `Deriver`, `Answerer` and `Publisher`. |
 
 ## The result
 
@@ -46,6 +46,6 @@ Programs are served in *rotation*, so that a turn in the code is only what the s
 
 ## What stays
 
-- `Scheduler` has about 140 methods in 17 files. A job's life, its waits and its shield call each other, and that is the largest circle beside the graph's.
+- `Scheduler` has about 140 methods in 16 files. A job's life, its waits and its shield call each other, and that is the largest circle beside the graph's.
 - A `Job`, a `Cell` and a `Node` are records with public fields, so whoever is handed their part can change them.
 - `Answerer` names eight parts, of which it changes six.

@@ -28,7 +28,7 @@ It allocates only the event, its feeds, the values that programs make, and new d
 | Change | What it replaced |
 |---|---|
 | What only watches, reads, contention, loads, listings or builds need is boxed, and absent until used (`rare.rs`). | All of it lay in the space, which each visit fetched whole and each step looked through. |
-| One set of queues goes from space to space (`buffers.rs`). | Each space kept nine empty ones, all cold and all noted in its trail. |
+| One set of queues goes from space to space (`buffers.rs`). | Each space kept about ten empty ones, all cold and all noted in its trail. |
 | The id of a job or a space names its place (`table.rs`). | A tree of jobs, searched dozens of times a run, and a second hash table and a tree for spaces. |
 | A node keeps its two names, and a cell its hash. | A derived value's id was split and checked five times a run, which was 5% of all instructions. |
 | A run's writes disturb readers by their cells. | Their ids were copied, sorted and looked up again. |
@@ -74,7 +74,8 @@ The executor's part is 260,000 instructions. A fifth of those moved programs' re
 
 ## The burst of `cold`
 
-**It misses its 1.5 s.** Before these changes it drained in 2.5 s, on nodes of three cores beside 200 events a second, and it was not run again. The space's one lane is busy throughout.
+**It misses its 1.5 s.** On nodes of three cores, beside 200 events a second, it drained in 2.5 s before these changes. With them, others' and a profile-guided build it took 2.3 s. Each is one run, on a busy machine.
+The space's one lane is busy throughout. The table is of the first run.
 
 | On that lane | Share | s |
 |---|---|---|
@@ -85,6 +86,18 @@ The executor's part is 260,000 instructions. A fifth of those moved programs' re
 
 Two changes were reckoned from those figures, and not built. Sending every load to the readers saves about 105 µs a program, and costs 90 in further starts and bookkeeping.
 Making every load on the lane costs 140, and saves about as much. To reach the target, one space's handlers would have to run on several threads.
+
+## Other workloads
+
+The builds before and after ran in turn on three shared cores, so the second also has others' changes of that hour. Cells are a lane's µs for an event, one figure for each pair of runs.
+
+| Workload | Before | After |
+|---|---|---|
+| `hot`, 5,000 a second | 48, 38 | 46, 36 |
+| `counter --scale 0.05`, 4,000 | 145, 114 | 145, 103 |
+| `projects --scale 0.05`, 500 | 1,144 | 893 |
+
+In the first pairs the newer build had the worse p99, up to 255 ms against 20, and in the second the better. Four of `shapes` took from 0.6 to 1.2 times the CPU time, in one run. The others were not run to their end.
 
 ## Wrong guesses
 
