@@ -16,7 +16,7 @@ A taker had to stay under 85% busy. But rounds grow with the load, and long roun
 
 So from half of the peak on, no taker had room. Their queues told the truth: 6 to 10 ms at 5,000 a second, against 60 to 800 on the slow node.
 
-A store now reports its **slack**: three tenths of its cores while nothing waits, falling to nothing at the 25 ms that count as slow. That fits the one point that we had: at 8 ms, the nodes could take 60% more, which the planner prices at a fifth of a core.
+A store now reports its **slack**: three tenths of its cores while nothing waits, falling to nothing at the 25 ms that count as slow. It first fell in a straight line. But a crowded node's longer tick alone brings its waits to 15 or 20 ms, and such takers then had no room beside a node that waited for 400. It now falls with the square of the wait.
 A taker's room is the larger of its slack and its idle share. Dropping the test altogether was not built: a shard that is too much for any machine would then go round.
 
 A store that had been relieved took nothing for a minute. In the next run that blocked the only taker, which had given one shard away while the data was loaded. It now has half of its slack.
@@ -42,4 +42,11 @@ The healthy ones of the nine reported waits of 1 to 3 ms, and a robbed one 10. T
 | The longest time that any thread went without a core | Not built. It would also see a CPU quota, but we had no readings of it from robbed machines to set a limit by. |
 | The tail of the leader's own commits | Not built. It includes followers, disks and distance, which a handover does not change. |
 | Stolen time alone | Not built: it is a cause, and need do no harm. |
-| **Each 1% that is stolen takes 1 ms off the limit, down to 5** | Built. By the table's run it acts from about 15% on. It also takes away a robbed taker's slack. |
+| Each 1% that is stolen takes 1 ms off the limit, down to 5 | Built first, in "Judge a taker's room by its queues, relieve robbed machines, and run repairs side by side". It overshot: see below. |
+| **A robbed machine leads the share that is left of it** | Kept. |
+
+The first rule made 25 handovers a minute on twelve machines, and 7 on nine. We had overlooked that fewer shards do not end a host's stops. So a robbed machine stayed slow until it led nothing, the spell passed, and at 100,000 events a second the slow
+seconds were then its teammates', which led up to 17 shards. Spells of a few seconds set that off.
+
+Theft is now averaged over 6 s, and counts from a fifth on. The store's share is a third of its copies, less one and a half times what is stolen, which evens out the team's work for the time that each has.
+Above that it is slow from 5 ms on, and within it only from 100. Below it, it takes shards like any other store, so an overloaded teammate can give some back. One machine cannot steal its own time, so only a model has tested this form.

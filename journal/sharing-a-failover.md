@@ -25,5 +25,7 @@ Groups are counted, and not weighed: a follower does not know their loads.
 With the shards shared, a slow spell of the host still gave a longest wait of 4.4 s, while the median stayed under 50 ms. A new leader knows no space's usual rate, so all that it had inherited counted as excess. Excess
 gets equal CPU time for each space, which is right for a flood. Here it left the whole backlog to the few busiest spaces, whose calls waited their 1.5 s and were then accepted behind everybody else's.
 
-For 5 s after a shard has come unannounced, the calls of spaces that are new to the lane now count as usual, and so go by age. A leader that fails during a surge has told its followers the rates, so nothing changes there, and the trust ends as soon as any surge begins.
+For 5 s after a shard has come unannounced, its calls now count as usual, and so go by age. A leader that fails during a surge has told its followers the rates, so nothing changes there, and the trust ends as soon as any surge begins.
 The lane's own tenants now share the wait. In the model of a lane, the longest wait after the election fell from 1,690 ms to 1,000.
+
+The first form trusted spaces that had no account on the lane. After a kill, calls then still waited their 1.5 s. By our reading, callers that searched for the leader had opened those accounts just before. It now goes by the shard's range.

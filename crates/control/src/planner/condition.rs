@@ -10,7 +10,7 @@ use crate::protocol::{Activity, Appetite};
 /// A store that has been relieved gets its share back only while it is less busy than this.
 pub(super) const ROOMY: f64 = 0.65;
 /// Or once it has had this much slack for a while, which is twice as long after each further relief.
-const AT_EASE: f64 = 0.18;
+const AT_EASE: f64 = 0.24;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Condition {

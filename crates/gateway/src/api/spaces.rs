@@ -5,12 +5,12 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use hyper::StatusCode;
-use serde_json::{Value, json};
+use serde_json::json;
 use tidewell_model::caller::Call;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::roster::{Figures, Filter, Listed, Surveyed};
 use tidewell_model::wire::LaneId;
-use tidewell_model::{ApiError, ErrorCode, Millis, Name, SpaceHash};
+use tidewell_model::{ApiError, ErrorCode, HashMap, Millis, Name, SpaceHash, Tenant};
 
 use super::all_shards::ask_all_shards;
 use super::{Answer, Scope, ok};
@@ -19,7 +19,8 @@ use crate::auth::Claims;
 use crate::calls::{Calls, unavailable, wrong_response};
 use crate::http::{bad_request, json_reply, page_limit, parse_param, query_params};
 
-const MEASURED_AT_ONCE: usize = 64;
+/// More would take the cores from events.
+const MEASURED_AT_ONCE: usize = 16;
 /// How long the answer waits for a deletion to complete, and how often it asks.
 const DELETION_WAIT: Millis = 4_000;
 const DELETION_POLL: Duration = Duration::from_millis(50);
@@ -31,11 +32,16 @@ pub async fn list(gateway: &Gateway, claims: &Claims, query: &str) -> Answer {
     let has_more = listed.len() > filter.limit as usize;
     listed.truncate(filter.limit as usize);
     let next = listed.last().filter(|_| has_more && !filter.by_attention).map(|last| last.name.clone());
+    let mut tenants = HashMap::default();
+    if only_reused {
+        tenants = reused_among(calls, &listed).await?;
+        listed.retain(|space| tenants.contains_key(&space.name));
+    }
     let measured = stream::iter(listed).map(|space| measure(calls, space)).buffered(MEASURED_AT_ONCE);
     let mut spaces: Vec<_> = measured.try_collect().await?;
     spaces.retain(|(_, figures)| !filter.only_failing || figures.failures + figures.failed_queries > 0);
     let shown = |(space, figures): &(Listed, Figures)| {
-        json!({
+        let mut shown = json!({
             "name": space.name,
             "bytes": figures.bytes,
             "failures": figures.failures,
@@ -43,27 +49,25 @@ pub async fn list(gateway: &Gateway, claims: &Claims, query: &str) -> Answer {
             "pendingEvents": figures.pending_events,
             "eventsPerSecond": space.events_in_1000_s as f64 / 1000.0,
             "deleting": figures.is_being_deleted,
-        })
+        });
+        tenants.get(&space.name).into_iter().for_each(|&tenant| shown["tenant"] = tenant.into());
+        shown
     };
-    let spaces = Vec::from_iter(spaces.iter().map(|it| (it.0.name.clone(), shown(it))));
-    let spaces = match only_reused {
-        true => reused_among(calls, spaces).await?,
-        false => spaces.into_iter().map(|(_, shown)| shown).collect(),
-    };
-    Ok(ok(&json!({ "spaces": spaces, "next": next })))
+    Ok(ok(&json!({ "spaces": Vec::from_iter(spaces.iter().map(shown)), "next": next })))
 }
 
 /// Those whose tenant is not 0, with it.
-async fn reused_among(calls: &Calls, spaces: Vec<(Name, Value)>) -> Result<Vec<Value>, ApiError> {
-    let reused = stream::iter(spaces).map(|(name, mut shown)| async move {
-        let Response::Status(status) = calls.ask(&name, Request::Status).await? else {
-            return Err(wrong_response());
-        };
-        shown["tenant"] = status.tenant.into();
-        Ok((status.tenant != 0).then_some(shown))
+async fn reused_among(calls: &Calls, spaces: &[Listed]) -> Result<HashMap<Name, Tenant>, ApiError> {
+    let names = Vec::from_iter(spaces.iter().map(|space| space.name.clone()));
+    let tenants = stream::iter(names).map(|name| async move {
+        match calls.ask(&name, Request::Status).await? {
+            Response::Status(status) => Ok((name, status.tenant)),
+            _ => Err(wrong_response()),
+        }
     });
-    let reused: Vec<_> = reused.buffered(MEASURED_AT_ONCE).try_collect().await?;
-    Ok(reused.into_iter().flatten().collect())
+    let mut tenants: HashMap<_, _> = tenants.buffered(MEASURED_AT_ONCE).try_collect().await?;
+    tenants.retain(|_, tenant| *tenant != 0);
+    Ok(tenants)
 }
 
 /// Also says whether only reused names are wanted.

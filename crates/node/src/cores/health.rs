@@ -9,9 +9,16 @@ use tidewell_model::Millis;
 use super::vitals::Vitals;
 
 const SLOW: Millis = 25;
-/// A core that its host has taken stops whatever thread is on it, and an event passes through five. So there a short wait in
-/// most queues goes with long ones for some events. Each hundredth that is stolen takes a millisecond off, down to this.
-const SLOW_WHEN_ROBBED: Millis = 5;
+/// A machine counts as robbed while its host has taken this share of its cores' time, over about that long.
+const ROBBED: f32 = 0.2;
+const THEFT_SPAN: f32 = 6_000.0;
+/// Following costs it as much as before, so its share of leaderships falls faster than its time does.
+const LEADS_LOST: f32 = 1.5;
+/// A stolen core stops whatever thread is on it, and an event passes through five. So short waits in most queues go with
+/// long ones for some events. But fewer shards do not end those stops, and its teammates have only so much room. So this
+/// is slow while it leads more than what is left of its share, and that is while it does not.
+const SLOW_ABOVE_ITS_SHARE: Millis = 5;
+const SLOW_WITHIN_ITS_SHARE: Millis = 100;
 /// A move costs more than a shorter spell does. Quick spells take back half their length.
 const WAITS_AFTER: Millis = 1_500;
 /// After it has given a shard away, a store must be slow for this long again.
@@ -28,8 +35,9 @@ const MOST_SLACK: u64 = 300;
 
 #[derive(Debug, Default)]
 pub struct Health {
-    /// The share of its cores' time that their host has lately withheld.
-    pub stolen: f32,
+    stolen: f32,
+    /// While it is robbed: how many more shards what is left of its cores could lead. Below zero it leads too many.
+    leads_left: Option<f32>,
     now: Millis,
     /// In microseconds, over about the last second.
     mean_delay: u64,
@@ -56,8 +64,23 @@ impl Health {
         }
     }
 
+    /// Before each `observe`: the share of its cores' time that their host withholds, and how many shards it leads and holds.
+    pub fn observe_host(&mut self, now: Millis, stolen: f32, leads: usize, copies: usize) {
+        self.stolen += (stolen - self.stolen) * (now - self.now).min(LONGEST_READING) as f32 / THEFT_SPAN;
+        let share = copies as f32 / 3.0 * (1.0 - LEADS_LOST * self.stolen);
+        self.leads_left = (self.stolen >= ROBBED).then_some(share - leads as f32);
+    }
+
     fn limit(&self) -> Millis {
-        SLOW.saturating_sub((100.0 * self.stolen) as Millis).max(SLOW_WHEN_ROBBED)
+        match self.leads_left {
+            None => SLOW,
+            Some(..-1.0) => SLOW_ABOVE_ITS_SHARE,
+            Some(_) => SLOW_WITHIN_ITS_SHARE,
+        }
+    }
+
+    fn has_its_share(&self) -> bool {
+        self.leads_left.is_some_and(|left| left < 1.0)
     }
 
     pub fn delay(&self) -> Millis {
@@ -71,7 +94,8 @@ impl Health {
 
     /// Rounds grow with the load and get cheaper, so cores look about as busy at half of their peak as at all of it. Waits tell more.
     pub fn slack(&self) -> u16 {
-        (MOST_SLACK * self.limit().saturating_sub(self.delay()) / SLOW) as u16
+        let slack = MOST_SLACK * SLOW.pow(2).saturating_sub(self.delay().pow(2)) / SLOW.pow(2);
+        if self.has_its_share() { 0 } else { slack as u16 }
     }
 
     pub fn busy(&self) -> u64 {
@@ -81,7 +105,7 @@ impl Health {
     pub fn appetite(&self) -> Appetite {
         if self.slow_for >= WAITS_AFTER && self.now >= self.settles_at {
             Appetite::Overloaded
-        } else if self.now < self.calm_at {
+        } else if self.now < self.calm_at || self.has_its_share() {
             Appetite::Sated
         } else {
             Appetite::Willing
@@ -118,12 +142,30 @@ mod tests {
         assert_eq!(run(&mut Health::default(), 9_000, 1, [5_000, 3]), None, "one space is the load");
     }
 
+    /// How many of eight shards a store keeps that gives one away whenever it asks to, and what it then says.
+    fn kept(stolen: f32, spell: Millis, delay: Millis) -> (usize, Appetite) {
+        let (mut health, mut leads) = (Health::default(), 8);
+        for now in (100..60_000).step_by(100) {
+            health.observe_host(now, if now < spell { stolen } else { 0.0 }, leads, 24);
+            health.observe(now, delay, &[]);
+            if leads > 0 && health.appetite() == Appetite::Overloaded {
+                leads -= 1;
+                health.on_handover();
+            }
+        }
+        (leads, health.appetite())
+    }
+
     #[test]
-    fn shorter_waits_count_on_a_machine_whose_host_takes_its_cores_but_that_alone_is_no_harm() {
-        let waits_after =
-            |stolen, delay| run(&mut Health { stolen, ..Health::default() }, 9_000, 1, [delay; 2]);
-        assert_eq!([waits_after(0.0, 10), waits_after(0.06, 12), waits_after(0.4, 3)], [None; 3]);
-        assert_eq!([waits_after(0.16, 10), waits_after(0.4, 5)], [Some(1_500); 2]);
+    fn a_robbed_machine_keeps_the_share_that_is_left_of_it_unless_its_waits_are_very_short_or_very_long() {
+        assert_eq!(kept(0.4, 60_000, 10), (4, Appetite::Sated));
+        assert_eq!(kept(0.27, 60_000, 10), (5, Appetite::Sated));
+        assert_eq!([kept(0.4, 60_000, 3).0, kept(0.4, 60_000, 150).0], [8, 0]);
+    }
+
+    #[test]
+    fn a_small_or_short_theft_moves_nothing() {
+        assert_eq!([kept(0.15, 60_000, 15), kept(0.4, 3_000, 15)], [(8, Appetite::Willing); 2]);
     }
 
     #[test]

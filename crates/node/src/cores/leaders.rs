@@ -252,7 +252,7 @@ impl<S: View> Leaders<S> {
         {
             Ok(mut rules) => {
                 let held = self.heirlooms.iter_mut().flat_map(|(_, it)| rules.inherit(it)).collect();
-                self.around.admission.on_new_shard();
+                self.around.admission.on_new_shard(route.range);
                 let mut led = LedShard::new(session, rules, route);
                 led.out.held = held;
                 led.raise_version(&mut self.around, self.cluster_version);

@@ -184,7 +184,8 @@ impl<E: Engine> StoreHost<E> {
         self.replicas.set_delay(lanes.iter().map(|it| it.delay + it.queue_wait).fold(own_delay, Millis::max));
         // Until then it is slow because it replays its log.
         if self.steering.has_rejoined {
-            self.succession.health.stolen = stolen;
+            let copies = self.replicas.held().filter(|&(group, _)| group != CONTROL_GROUP).count();
+            self.succession.health.observe_host(self.millis(), stolen, self.delegated.len(), copies);
             self.succession.health.observe(self.millis(), own_delay, lanes);
         }
     }

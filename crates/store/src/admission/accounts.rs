@@ -28,7 +28,7 @@ const MARGIN: f32 = 1.5;
 const DEPTH: f32 = 1_000.0;
 const LEAST_DEPTH: f32 = 64.0;
 /// With a full bucket, its usual calls count as this much older.
-const LEAD: f32 = 250.0;
+pub const LEAD: f32 = 250.0;
 /// A small space's rate is only roughly known, so a call in calm times adds up to this much, the more the rarer they are.
 const CALM_CREDIT: f32 = 8.0;
 /// After such a pause, in which this much was to be expected, nothing is usual any more.
@@ -47,7 +47,6 @@ pub struct Account {
     /// For each minute, by the word of its last leader. It counts from the next call.
     pub inherited: u32,
     credit: f32,
-    opened_at: Millis,
     /// When it last made a call, by both clocks.
     called_at: (Millis, Millis),
     seen_at: Millis,
@@ -103,8 +102,6 @@ pub struct Accounts {
     /// Of all spaces' runs. A new space starts with it.
     run_cost: Micros,
     pub unfinished: u64,
-    /// While a shard settles here whose rates nobody has told: when it came. The calls of spaces that are new since are usual.
-    pub trusts_since: Option<Millis>,
     sweep_at: Millis,
 }
 
@@ -126,13 +123,7 @@ impl Accounts {
 
     pub fn of(&mut self, space: &Name) -> &mut Account {
         let (called_at, event_cost) = ((self.now, self.calm_clock), EVENT_COST + self.run_cost);
-        let new = || Account {
-            opened_at: self.now,
-            called_at,
-            event_cost,
-            timer_cost: EVENT_COST,
-            ..Account::default()
-        };
+        let new = || Account { called_at, event_cost, timer_cost: EVENT_COST, ..Account::default() };
         let account = self.by_space.entry(space.clone()).or_insert_with(new);
         account.seen_at = self.now;
         account
@@ -150,7 +141,7 @@ impl Accounts {
 
     /// A call that `is_free` would get in whatever its class, and costs no credit.
     pub fn on_call(&mut self, space: &Name, weight: usize, is_free: bool) -> (Entitlement, &mut Account) {
-        let (clocks, trusts_since) = ((self.now, self.calm_clock), self.trusts_since);
+        let clocks = (self.now, self.calm_clock);
         let account = self.of(space);
         let last = std::mem::replace(&mut account.called_at, clocks);
         let (passed, calm) = (clocks.0.saturating_sub(last.0) as f32, (clocks.1 - last.1) as f32);
@@ -167,9 +158,6 @@ impl Accounts {
         let rate = MARGIN * account.usual;
         let depth = rate * DEPTH + LEAST_DEPTH;
         account.credit = (account.credit + rate * passed).min(depth);
-        if trusts_since.is_some_and(|since| account.opened_at >= since) {
-            return (Entitlement { class: Class::Usual, lead: LEAD as Millis, used: account.used }, account);
-        }
         let class = if account.credit >= 1.0 { Class::Usual } else { Class::Excess };
         if is_free {
             account.credit += CALM_CREDIT * (passed / SELDOM).min(1.0);

@@ -109,7 +109,6 @@ impl Admission {
         for accounts in [&mut self.accounts, &mut self.signed, &mut self.forged] {
             accounts.update(now, passed, is_calm);
         }
-        self.accounts.trusts_since = self.surge.settles_since(now);
         if now < self.sweep_at {
             return;
         }
@@ -158,7 +157,13 @@ impl Admission {
             return None;
         }
         let is_free = self.is_empty() && self.surge.is_calm(now) && !self.window.is_full();
+        let is_trusted = call.proof() == Proof::Token && self.surge.trusts(now, &call.space);
         let (claim, account) = self.accounts_for(&call).on_call(&call.space, weight, is_free);
+        let claim = if is_trusted {
+            Entitlement { class: Class::Usual, lead: accounts::LEAD as Millis, ..claim }
+        } else {
+            claim
+        };
         let (class, cost) = (claim.class, account.cost_of(&call.request, weight));
         let by_chance = if class == Class::Usual || is_free { 1.0 } else { account.exceed(now) };
         let may_go = is_free || self.has_room(class, &call, cost);
@@ -299,8 +304,8 @@ impl Admission {
         })
     }
 
-    pub fn on_new_shard(&mut self) {
-        self.surge.on_new_shard(self.now);
+    pub fn on_new_shard(&mut self, range: HashRange) {
+        self.surge.on_new_shard(self.now, range);
     }
 
     /// A shard that was congested may no longer be.

@@ -2,7 +2,8 @@
 //!
 //! Usual and excess calls are judged alike, each by their own waits, and differ only in how long they may last.
 
-use tidewell_model::{Millis, mark};
+use tidewell_model::storage::HashRange;
+use tidewell_model::{Millis, Name, mark};
 
 use super::gauge::{CROWD, LONG_DELAY, RELEASE};
 use super::queue::{BURST_WAIT, Class, Queue};
@@ -48,6 +49,7 @@ pub struct Surge {
     bound: f32,
     piles_until: Millis,
     settled_at: Millis,
+    settling: Vec<HashRange>,
     expects_shard_until: Millis,
 }
 
@@ -70,15 +72,19 @@ impl Surge {
         self.expects_shard_until = now + LONGEST_MOVE;
     }
 
-    pub fn on_new_shard(&mut self, now: Millis) {
+    pub fn on_new_shard(&mut self, now: Millis, range: HashRange) {
         if now >= self.expects_shard_until {
+            self.settling.retain(|_| now < self.settled_at);
+            self.settling.push(range);
             self.settled_at = now + SETTLING;
         }
     }
 
-    /// When a shard came unannounced, if its backlog may still be why calls wait.
-    pub fn settles_since(&self, now: Millis) -> Option<Millis> {
-        (now < self.settled_at && !self.is_on(now)).then(|| self.settled_at - SETTLING)
+    /// Whether the space's shard has just come, with a backlog and with no word of its rates. Its calls are then taken for usual.
+    pub fn trusts(&self, now: Millis, space: &Name) -> bool {
+        now < self.settled_at
+            && !self.is_on(now)
+            && self.settling.iter().any(|it| it.contains(space.space_hash()))
     }
 
     /// By class: `waits` are the longest, and `refused` tells whether any call has been since the last look.

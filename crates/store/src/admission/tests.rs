@@ -199,7 +199,7 @@ impl Lane {
                 let told = last.usual_in_a_surge(HashRange::ALL);
                 told.iter().flatten().for_each(|(space, usual)| self.admission.inherit(space, *usual));
             }
-            self.admission.on_new_shard();
+            self.admission.on_new_shard(HashRange::ALL);
         }
         self.admission.update(self.now);
         self.take_in();
@@ -596,7 +596,7 @@ fn steady_work_on_a_nearly_full_lane_that_slows_for_two_seconds_is_not_refused()
 fn a_new_leader_whose_caches_are_cold_for_seconds_refuses_nothing() {
     for spaces in [30, 3_000] {
         let mut lane = Lane::new(spaces);
-        lane.admission.on_new_shard();
+        lane.admission.on_new_shard(HashRange::ALL);
         assert_eq!(refusals(&lane.play(|_| 60, |now| if now < 2_000 { 15 } else { 100 })), 0, "{spaces}");
     }
 }
@@ -606,7 +606,7 @@ fn a_lost_leaders_busiest_spaces_wait_no_longer_than_its_others() {
     let (mut lane, mut keys) = (Lane::new(600), 0u64..);
     while lane.now < 20_000 {
         if lane.now == 10_000 {
-            lane.admission.on_new_shard();
+            lane.admission.on_new_shard(HashRange::ALL);
             lane.admission.update(lane.now);
         }
         // What has waited for the election comes at once.
@@ -702,7 +702,7 @@ fn refusals_in_a_rolling_restart(load: usize) -> usize {
     while lane.now < 40_000 {
         if lane.now == 20_000 {
             lane.names[201..].iter().for_each(|space| lane.admission.inherit(space, 30 * load as u32));
-            lane.admission.on_new_shard();
+            lane.admission.on_new_shard(HashRange::ALL);
         }
         let spaces = if lane.now < 20_000 { 200 } else { 300 };
         for key in keys.by_ref().take(load * spaces / 200) {
