@@ -61,7 +61,7 @@ One-core nodes have three events in a tick, so there was little to gather in the
 The price: on four cores, HTTP is capped near 25,000 requests a second, and one very large body holds up the other clients for some milliseconds. It no longer holds up the links.
 
 **The spare follower is called in sooner** (`node/cores/commits.rs`): after twice the usual commit and 2 ms, where it was 20 to 30 ms. Half of a commit's seventeen or so hops are on the follower's machine, and a host may take any of its cores away.
-Pausing whole nodes for 25 ms showed no difference at the p99, which the paused node's own events decide. So this rests on reasoning.
+Pausing whole nodes for 25 ms showed no difference at the p99, which the paused node's own events decide. Nor did two further pairs of runs, which the machine's noise swamped. So this rests on reasoning.
 
 **All together,** with the 20 ms and with the same days' work on the lanes, nine nodes of one core had 6,300 events a second and 15,000 watchers. It is one run each, in turn.
 
@@ -103,7 +103,7 @@ the cores that it needs idle, and between machines it would be dearer still. **S
 Nothing was built for it. With deltas in the log, a35585d0 sent 1.93 to 1.96 KB, for 5 to 7 µs more of the Raft threads. A delta on the link alone can save no more than that, and costs more: the follower must make the whole value again and compress it for its log.
 It would also need a base that both ends are known to have, which means a cache of 30 s of documents for each link, or a read of the follower's state before each append. In the nine machines' profile, the tunnel's time went to packets and wakings, and under a twentieth of it to copying bytes.
 
-**An idle node takes more CPU** than at a35585d0: 1.6% of a core against 1.0, on a crowded machine. About 0.25 of that is the Raft thread, the lanes and the readers, which have four times the shards to look at. Another 0.3 came from keeping membership on the clients' thread, and it has since moved to the links'.
+**An idle node takes about an eighth more CPU** than at a35585d0: 1.2 to 1.4% of a core against 1.0 to 1.2, in two pairs of runs on a crowded machine. It has four times the shards to look at. While membership ran on the clients' thread it was 1.6, so that moved to the links'.
 
 **`tenant` still fills its lane.** On one node of eight cores, beside compilers, commits had a p99 of 120 ms and updates of 159, where a35585d0 had 276 and 321. Other spaces' p99 was 45 to 56 ms, against 15 to 28 alone. All watches were current 4.6 s after a reconnect.
 The threads for clients and watchers took a fifth of a core each, so the distance is [the lane's](a-large-tenant.md#what-is-left). A failover was not run.
