@@ -105,7 +105,7 @@ alone unless a run makes 1,000 calls, since it would need a machine of its own.
 | A subverted engine describes hostile code | Whatever the steps say, the result is validated and gets its marks from the same pass as the engine. It imports only the engine's own functions. Cranelift does now compile what a tenant can influence, though only as a choice of stencils and constants. |
 | A run poisons the next image | The image is made in a clean machine. A run gives only addresses, which count if they are a function's or a pattern's there too. |
 | A text for `new Function` or `new RegExp` holds a tenant's data | It never enters an image, although that would be faster. The host gives its bytecode only to a run that shows the whole text, and its machine code asks for a secret that comes with it. Each text is compiled in a machine of its own. |
-| A program counts how deep it can recurse | Frames are charged fixed costs, and the real stack has half as much room again. A test compares eleven ways to recurse. A path through much larger frames of C could still differ. |
+| A program counts how deep it can recurse | Frames are charged fixed costs, and the real stack has half as much room again. A test compares eleven ways to recurse. Recursion in C does differ: under 2,000 calls, `JSON.parse` nests 14,417 deep cold and 15,617 hot. |
 
 What is left to learn, and only by taking over the engine, is which of the module's own functions are hot, and whether a text that one already knows has been compiled.
 A program's CPU time shows the same. So a run that is close to its CPU limit can fail cold and pass hot.
@@ -122,6 +122,9 @@ takes two marks in place of a dozen. This came with the compiler, and was not me
 
 - We kept the first shape of every prototype, and so the prototype. A loop that made a class for each item ran out of memory. Now only prototypes that are older than the run count.
 - The short path for `in` turned the engine's -1 into `true`, and so lost what a proxy's trap threw. The conformance suite test262 showed it, and our comparison with Node.js had no such trap.
+- Uncounted values broke an assumption of the engine's. It kept the flat copy of a joined text only if the text had a second holder, so compiled code copied it for each `charCodeAt`. A run of 70 ms then failed its CPU limit once hot. No comparison of answers could show that.
+- A getter's result stayed alive until the next getter's, which could take a hot run over its memory. It now goes at the next call of a built-in or a constructor.
+- Seven functions of 700 branches each took the worker over its 384 MiB, which left their whole module interpreted. The limit for one function went from 24 KB of bytecode to 12.
 - We charged a frame 128 bytes, guessing that the interpreter's took less. It takes about 240, so the real stack ran out first, and sooner in the interpreter.
 - Doubling the heat that each further compilation needs would have left a program's later handlers interpreted. Code is now added in pieces, and only an attempt in vain doubles it.
 - We expected kept bytecode to bring the small validation near its aim. It still builds the text of its function in each run, and fills a dozen lazy fields. Those are the program's own state. With one call of the schema at the top level they are in the snapshot, and it takes 31 µs.

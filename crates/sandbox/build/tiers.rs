@@ -47,6 +47,8 @@ pub const ENGINE: &[(&str, &str)] = &[
         "static int JS_DefineGlobalVar(JSContext *ctx, JSAtom prop, int def_flags)\n{",
         "static bool has_lexical_globals;\n$0 has_lexical_globals |= (def_flags & DEFINE_GLOBAL_LEX_VAR) != 0;",
     ),
+    // Compiled code lends a rope without counting it, so a count of one does not mean that nobody will read it again.
+    ("if (JS_REF_COUNT(r) > 1) {", "if (!JS_IsException(ret)) {"),
     // Heat.
     ("pc = b->byte_code_buf;\n    /* sf->cur_pc must", "add_heat(b); $0"),
     ("CASE(OP_goto):", "$0 if ((int32_t)get_u32(pc) < 0) add_heat(b);"),

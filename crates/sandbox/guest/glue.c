@@ -336,7 +336,7 @@ static int holders_of_context(void) {
 // No number of turns shows that an interval never writes. That it has nothing to write with does.
 static void refuse_intervals_that_can_write(int first_holders) {
     JSValue error = call_hook(HookEndless, 0, NULL);
-    set_value(ctx, &lent, JS_UNDEFINED);
+    end_loan();
     if (JS_IsUndefined(error) || holders_of_context() == first_holders) return;
     JS_RunGC(rt);
     if (holders_of_context() != first_holders) checked(JS_Throw(ctx, error));

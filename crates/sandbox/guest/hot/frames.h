@@ -40,8 +40,22 @@ static inline JSValue JS_CallInternal(JSContext *realm, JSValueConst function, J
     return interpret(realm, function, this, new_target, count, arguments, flags);
 }
 
+// A property's value is lent by its object. One that a getter has made is lent from here.
+static JSValue lent;
+
+static JSValue lend(JSValue value) {
+    if (JS_VALUE_HAS_REF_COUNT(value)) set_value(ctx, &lent, value);
+    return value;
+}
+
+// No loan lasts through a call. What is called may need the memory.
+INLINE void end_loan(void) {
+    if (unlikely(lent)) set_value(ctx, &lent, 0);
+}
+
 // What compiled code calls in place of a function that has none. It only lends its arguments.
 static no_inline JSValue call_uncompiled(JSValueConst function, JSValueConst this, JSValueConst new_target, int count, JSValueConst *arguments) {
+    end_loan();
     if (!JS_IsObject(function) || JS_VALUE_GET_OBJ(function)->class_id != JS_CLASS_C_FUNCTION)
         return interpret(ctx, function, this, new_target, count, arguments, JS_CALL_FLAG_COPY_ARGV);
     return call_built_in(function, this, count, arguments);

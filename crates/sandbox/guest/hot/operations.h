@@ -6,14 +6,6 @@
 
 INLINE void reach(uint8_t *next) { rt->current_stack_frame->cur_pc = next; }
 
-// A property's value is lent by its object. One that a getter has made is lent from here, until the next.
-static JSValue lent;
-
-static JSValue lend(JSValue value) {
-    if (JS_VALUE_HAS_REF_COUNT(value)) set_value(ctx, &lent, value);
-    return value;
-}
-
 OPERATION JSValue lend_found(JSValue target, JSAtom key, uint8_t *next) {
     reach(next);
     JSValue value = JS_GetProperty(ctx, js_dup(target), key);
@@ -190,6 +182,7 @@ OPERATION JSValue make_closure(JSValue code) {
 }
 
 OPERATION JSValue construct(JSValue function, JSValue new_target, int count, JSValue *arguments) {
+    end_loan();
     return JS_CallConstructorInternal(ctx, function, new_target, count, arguments, JS_CALL_FLAG_COPY_ARGV);
 }
 

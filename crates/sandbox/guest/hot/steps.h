@@ -3,7 +3,7 @@
 // The host has a bit for each place of the stack.
 #define MOST_PLACES 60
 #define MOST_SLOTS 1024
-#define MOST_BYTECODE (24 * 1024)
+#define MOST_BYTECODE (12 * 1024)
 #define MOST_KEYS 64
 
 typedef struct {

@@ -79,7 +79,12 @@ impl BorrowedWorker<'_> {
     }
 
     pub fn translate(&mut self, steps: Vec<u8>, first_place: u32) -> anyhow::Result<Vec<u8>> {
-        self.ask::<Result<_, String>>(&Request::Translate { steps, first_place })?.map_err(anyhow::Error::msg)
+        self.ask::<Result<_, String>>(&Request::Translate { steps, first_place })
+            .map_err(|error| {
+                if error.retryable { error.message } else { "the compiler ran out of time or memory".into() }
+            })
+            .flatten()
+            .map_err(anyhow::Error::msg)
     }
 
     fn ask<T: DeserializeOwned>(&mut self, request: &Request) -> Result<T, CompileError> {

@@ -95,11 +95,12 @@ pub fn note_run(shared: &Arc<Shared>, run: &Run, counts: &[[[u8; 4]; 2]], is_res
     if sum.add(counts, &run.made).is_enough() && !shared.hot.is_busy.swap(true, Relaxed) {
         let order = sum.take(heat::LEAST_TIMES);
         let (owned, code, heat) = (shared.clone(), code.clone(), heat.clone());
+        let (space, program) = (run.job.space.clone(), run.job.program.clone());
         let compile = move || {
             compile::give_way();
             let outcome = replace_image(&owned, &code, order);
             if let Err(error) = &outcome {
-                tracing::warn!("a program's hot functions stay interpreted: {error:#}");
+                tracing::warn!(%space, %program, "a program's hot functions stay interpreted: {error:#}");
             }
             heat.lock().start_again(outcome.ok());
             owned.hot.is_busy.store(false, Relaxed);

@@ -1,4 +1,4 @@
-//! A program cannot tell whether its functions have been compiled, nor what earlier runs did.
+//! A program gives the same answers once its functions are compiled, and sees nothing of earlier runs.
 
 use tidewell_model::EventErrorCode::LimitExceeded;
 use tidewell_model::run::{Runner, Step};
@@ -130,6 +130,27 @@ fn a_value_outlives_the_variable_or_object_that_it_was_read_from() {
         );
         assert_eq!(outcome_of_both(&source), expected, "{expression}");
     }
+}
+
+#[test]
+fn what_a_getter_has_made_is_freed_before_the_next_call() {
+    let source = "const o = { get big() { return { bytes: new ArrayBuffer(36e6), n: 1 } } };
+        const go = () => o.big.n + new ArrayBuffer(36e6).byteLength";
+    assert_eq!(outcome_of_both(source), "36000001");
+}
+
+/// Copying it for each character would take far more than a run's second.
+#[test]
+fn a_joined_text_that_compiled_code_reads_is_copied_once() {
+    let code = program(
+        "const sum = (text) => { let all = 0; for (let at = 0; at < text.length; at++) all += text.charCodeAt(at); return all };
+        return sum('a' + 'b'.repeat(payload))",
+    );
+    let mut space = Space::compiled();
+    space.event.payload = json("1");
+    space.handle(&code).outcome.unwrap();
+    (space.runner, space.rehearses, space.event.payload) = (COMPILING.runner(), false, json("2e6"));
+    assert_eq!(space.handle(&code).outcome, Ok(json("196000097")));
 }
 
 #[test]
