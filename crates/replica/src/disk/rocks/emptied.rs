@@ -135,7 +135,8 @@ impl Rocks {
         let emptied = sized.filter(|&(spaces, bytes)| bytes > 0 && self.is_nearly_empty(spaces, bytes));
         gathered.spaces.extend(emptied.map(|(spaces, bytes)| ((spaces.first, spaces.last), bytes)));
         let bytes = gathered.spaces.values().sum();
-        if !self.is_worth_compacting(bytes) {
+        // While batches follow each other, the deletions reach their stacks anyway.
+        if !self.is_worth_compacting(bytes) || self.backlog().is_some() {
             return Vec::new();
         }
         let spaces = std::mem::take(&mut gathered.spaces);

@@ -2,7 +2,7 @@
 //!
 //! RocksDB puts them there only if no level has a key or a tombstone in their range, and no file of the last level spans it.
 //! A file of another level that does would join them all into one stack, so those are cut too.
-//! Files that cannot go there are as right anywhere else, and are added no faster than they are compacted.
+//! Files that cannot go there are as right anywhere else, and are added slowly while compaction is behind.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -18,7 +18,8 @@ use super::{COMPACTION_POLL, Rocks};
 use crate::command::Territory;
 
 const LONGEST_WAIT_FOR_READERS: Duration = Duration::from_secs(1);
-const LONGEST_WAIT_FOR_COMPACTIONS: Duration = Duration::from_secs(120);
+/// For each file. Writers may keep compaction behind for good, and are slowed further by the files.
+const LONGEST_WAIT_FOR_COMPACTIONS: Duration = Duration::from_millis(500);
 /// Less than would slow writes.
 const MOST_FILL: f64 = 1.5;
 

@@ -48,14 +48,23 @@ impl Planner<'_> {
         self.files.new.iter().map(|file| file.bytes).fold(self.limits.batch_bytes.max(1), u64::max)
     }
 
+    /// Two batches that wait go as one, since most of a small batch's cost is in its job for each stack.
+    fn most_merged_bytes(&self) -> u64 {
+        self.batch_bytes() * if self.fill() >= 2.0 { 2 } else { 1 }
+    }
+
     /// The oldest new files.
     pub fn batch(&self) -> Option<Job> {
         let sums =
             self.files.new.iter().scan(0, |sum, file| Some(*sum + file.bytes).inspect(|it| *sum = *it));
-        let count = sums.take_while(|&sum| sum <= self.batch_bytes()).count().min(2 * BATCH_FILES);
+        let count = sums.take_while(|&sum| sum <= self.most_merged_bytes()).count().min(2 * BATCH_FILES);
         // Small neighbours get one file, and so become one stack.
-        let are_apart = |(one, next): &(&Stack, &Stack)| one.bytes + next.bytes > self.limits.file_bytes / 8;
-        let cuts = self.files.stacks.iter().tuple_windows().filter(are_apart).map(|(_, it)| it.first.clone());
+        let mut joined_bytes = 0;
+        let cuts = self.files.stacks.iter().filter_map(|stack| {
+            let is_apart = joined_bytes + stack.bytes > self.limits.file_bytes;
+            joined_bytes = if is_apart { stack.bytes } else { joined_bytes + stack.bytes };
+            is_apart.then(|| stack.first.clone())
+        });
         (count > 0).then(|| Job { cuts: cuts.collect(), ..self.job(&self.files.new[..count], LANDING) })
     }
 
@@ -153,7 +162,7 @@ impl Planner<'_> {
             let after_a_split = stack.runs().flat_map(|run| run.iter().map(|file| file.bytes).max()).sum();
             stack.bytes.min(self.limits.stack_bytes().max(after_a_split))
         });
-        bytes_of(&self.files.new).min(self.batch_bytes()) + stacks.max().unwrap_or(0)
+        bytes_of(&self.files.new).min(self.most_merged_bytes()) + stacks.max().unwrap_or(0)
     }
 }
 
