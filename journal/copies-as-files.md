@@ -13,9 +13,11 @@ Its pace went by the Raft thread's busy share alone, and never fell below 32 MiB
 | The source writes files, and sends those | Not built. It would halve the bytes on the link. But it puts the dearest step on the busy end, needs new messages and so two protocols until `finalize`, and has the receiver trust a file that it has not parsed. Its sizes would also mix tenants' data, which [no message may](bugs/compression-leaked-across-spaces.md). |
 | **Rows travel as before, and become files as they arrive** | **Built.** No message or stored format changes, so it works beside 0.5.0 from the first day. |
 
-The price is the link: it carries the rows uncompressed.
+From version 6 the rows travel [packed](packed-entries.md) like an entry's, each value by itself. That takes the link from 1.0 to 0.6 bytes for each, and costs about 1.5 CPU-seconds a gigabyte.
 
 ## Getting them to the last level
+
+This section and "The cost" are from before [stacks](stacks.md). Since then an import waits only for the running job, and begins after 2 MiB of a table.
 
 RocksDB adds a file to the last level only if four things hold. Otherwise it goes to the first, and is rewritten at each level.
 
@@ -52,8 +54,18 @@ Each total includes 6 to 8 s of idling. **The targets are missed:** that is abou
 
 **The floor.** Each byte is read and decompressed, encrypted, decrypted, checksummed at both ends, and compressed into a block. At 1 to 2 GB/s for the first and the last, and about 1 GB/s for each end of a socket, that is 3 to 4 CPU-seconds a gigabyte, or 8 to 10 for 2.6 GB.
 
-**What is left** is the sources' compaction of the range that they drop. It takes the first two levels along, which are uncompressed, and at this size hold nearly all of the state. That work was owed anyway, but is done early.
-Unlinking the files within a dropped range was rejected: one of them may hold the tombstone that hides rows in a file which stays.
+**With stacks,** the sources unlink what they drop. Moving 1.7 GB took 32 CPU-seconds and wrote 2.2 GB to disks, or 1.3 bytes for each. So the second target is met, and the first is not: that is 49 for 2.6 GB.
+
+| CPU-seconds for 2.6 GB | |
+|---|---|
+| A batch on each source, which was owed anyway | 16 |
+| Reading, decompressing and packing | 9 |
+| Raft threads: checksums, unpacking, and a minute of idling | 8 |
+| Compressing and writing | 6 |
+| Links | 4 |
+| The rest, mostly idling | 6 |
+
+A large shard now has files of its own, so sending those as they are has become possible. It would save most of the second to fourth rows, and is the next thing to build.
 
 ## The pace
 
@@ -70,3 +82,9 @@ One of four nodes of one core is killed under load. Each line is one run, on a c
 | The same, with the new planner and 24 shards | 4,000 | 74% | 0 | 24 of 41 | 1,180 | Not within the run |
 
 **No run stayed within the limits, and these show no gain of the pace.** Some seconds at 98% busy had a p99 of 26 ms, and some at 80% had 300 to 400. Some of those came with a change of leader, and the others were not traced. A release build has yet to be compared at one rate.
+
+**On nine machines one copy got only 10 MB of files a second.** It asked for 256 KiB at a time, and a round trip took two or three ticks. Its window grew only when four such copies would not have used the source's budget.
+It now grows until one uses half, and a source that has no wait may use all of the 128 MiB/s.
+
+On nodes of one core, the first second of a copy then had a p99 of 120 to 270 ms. A trace of the threads showed none that was blocked for 30 ms, and a fifth of the core going to the copy.
+So the thread that reads snapshots now has a lower priority. That gain was not measured.

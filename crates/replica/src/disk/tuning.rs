@@ -60,7 +60,7 @@ impl Limits {
     /// A batch makes a job for each stack, and each job goes through the list of all files. So `state_bytes` must not fall
     /// into too many.
     pub fn fitting(free_bytes: u64, state_bytes: u64) -> Self {
-        let file_bytes = (free_bytes / 24).clamp(32 << 10, 64 << 20).max(state_bytes / 256);
+        let file_bytes = (free_bytes / 32).clamp(32 << 10, 64 << 20).max(state_bytes / 256);
         Self { file_bytes, batch_bytes: free_bytes / 8 }
     }
 

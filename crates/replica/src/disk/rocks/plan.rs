@@ -156,13 +156,14 @@ impl Planner<'_> {
         }
     }
 
-    /// The most that jobs add to the disk. One's old files may still be being given back while the next writes.
+    /// The most that jobs add to the disk. They run in turn, but a batch's old files may still be being given back.
     pub fn claim(&self) -> u64 {
         let stacks = self.files.stacks.iter().map(|stack| {
             let after_a_split = stack.runs().flat_map(|run| run.iter().map(|file| file.bytes).max()).sum();
             stack.bytes.min(self.limits.stack_bytes().max(after_a_split))
         });
-        bytes_of(&self.files.new).min(self.most_merged_bytes()) + stacks.max().unwrap_or(0)
+        let new = bytes_of(&self.files.new);
+        new.min(self.most_merged_bytes()).max(new.min(self.batch_bytes()) + stacks.max().unwrap_or(0))
     }
 }
 
