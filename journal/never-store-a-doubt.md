@@ -50,7 +50,10 @@ A starved follower with a right clock gives only the first and the last.
 **Slow links** give only the last, for ever. No witness can both pass them and see every suspend. Take a right leader whose appends need 1.2 s and whose answers need none,
 and one that has missed 1.2 s, whose appends need none and whose answers need 1.2 s. Every reading on both machines is the same. So a late answer is taken at its word, but only at a beat,
 only for an entry that has been asked about for a whole such round trip, and never after an answer that contradicted it. Answers that were held back and come all at once end with a recent one, which decides.
-On such a link a commit takes one round trip more than it did.
+On such a link every commit then took three round trips where 0.5.0 took one. At 750 ms each way, that outlasted the gateway's 5 s: 60 of 72 posts to three real nodes got 503.
+So a leader that has taken a follower at its word now asks it at every beat. While the answers keep coming, and each takes over 500 ms, its appends name a time that is later by the round trip's excess,
+400 ms at most. The follower then stores them by itself, within the same 900 ms. One prompt answer, one contradiction or 500 ms without an answer ends that.
+The price is a link that turns fast just as its leader misses a suspend of 500 to 900 ms: until the next answer arrives, a stamp can be that early, as on the slow link. Entries that need referees still take the three round trips.
 
 At first any such answer passed, so a way back of 1.6 s hid a suspend of 2 s. Now the witness's clock may be at most 900 ms past the question's time, which keeps the stamp within its second.
 

@@ -6,7 +6,8 @@
 //!
 //! A late append looks like a slow clock, so the follower keeps it. The leader then asks at each beat, and gives its word
 //! once an answer agrees with the time at which its question left. Only an answer that no delay explains counts against it.
-//! On a link that stays slow, the answer may be up to [`SLOW_LINK`] later.
+//! On a link that stays slow, the answer may be up to [`SLOW_LINK`] later. The leader then goes on asking, and for as long as
+//! the answers stay slow, its appends allow for that themselves.
 //!
 //! Where two copies' clocks prove too little, the leader also asks [`Referees`], and its followers wait for its word.
 
@@ -106,10 +107,23 @@ pub(super) struct Echoes {
     disputed: Option<u64>,
     /// Its last answer came too late to tell, and these had been asked about for as long.
     outlasted: u64,
+    /// It has been taken at its word, and has answered no question promptly since.
+    is_slow: bool,
+    /// Of its last answer to a repeated question: when that came, and how long it had taken.
+    last_answer: (Millis, Millis),
     /// Its last answer showed a way out that is too slow for a witness, and a way back that is not.
     would_lead_better: bool,
     /// It keeps the entries up to here, and has not been told that it may store them all.
     awaited: Option<u64>,
+}
+
+impl Echoes {
+    /// How much later than usual an append may arrive and still agree. It is never more than a late answer is allowed.
+    fn leeway(&self, now: Millis) -> Millis {
+        let (heard_at, round_trip) = self.last_answer;
+        let is_still_slow = self.is_slow && now <= heard_at + Doubt::SLACK;
+        if is_still_slow { round_trip.min(SLOW_LINK).saturating_sub(Doubt::SLACK) } else { 0 }
+    }
 }
 
 struct Unagreed {
@@ -168,15 +182,21 @@ impl<T> Group<T> {
         for echoes in self.leadership.iter_mut().flat_map(|it| it.echoes.values_mut()) {
             if echoes.outlasted > echoes.agreed && echoes.disputed.is_none_or(|it| it <= stored) {
                 mark!("a witness on a slow link is taken at its word");
-                echoes.agreed = echoes.outlasted;
+                (echoes.agreed, echoes.is_slow) = (echoes.outlasted, true);
             }
         }
         self.store_agreed(context, 0);
         let (Leadership { echoes, followers, .. }, now) = (self.leadership.as_ref()?, context.clocks.steady);
+        let question = Message::AskClock { term: self.raft.term, index: REPEATED | now };
+        let is_slow = |node: &NodeId| echoes.get(node).is_some_and(|it| it.is_slow);
+        for node in followers.iter().map(|it| it.node).filter(is_slow) {
+            context.peers.send(node, self.id, &question);
+        }
         let Unagreed { index, claim, proposed_at } = *self.agreement.unagreed.front()?;
         let (beat, patience) = (context.config.heartbeat_ms, context.config.election_ms);
-        let mut asked =
-            BTreeSet::from_iter(followers.iter().map(|it| it.node).filter(|_| now >= proposed_at + beat));
+        let mut asked = BTreeSet::from_iter(
+            followers.iter().map(|it| it.node).filter(|node| now >= proposed_at + beat && !is_slow(node)),
+        );
         // For referees the pauses double, since a saturated machine hears all answers late.
         let waited = self.agreement.asked_all_at.saturating_sub(proposed_at);
         if claim.needs_referees && now >= proposed_at + (2 * waited).max(beat).min(waited + patience) {
@@ -184,11 +204,7 @@ impl<T> Group<T> {
             asked.extend(context.referees.at_hand.iter());
         }
         for node in asked {
-            context.peers.send(
-                node,
-                self.id,
-                &Message::AskClock { term: self.raft.term, index: REPEATED | now },
-            );
+            context.peers.send(node, self.id, &question);
         }
         if claim.needs_referees && context.referees.are_too_few && now > proposed_at + patience {
             return Some("too few machines tell their time");
@@ -214,10 +230,19 @@ impl<T> Group<T> {
     }
 
     /// What the receiver must check before it stores these entries, which speaks for all earlier ones too.
-    pub(super) fn check_of(&self, context: &Context<T>, append: &Append, wants_echo: bool) -> Option<Check> {
+    pub(super) fn check_of(
+        &self,
+        context: &Context<T>,
+        to: NodeId,
+        append: &Append,
+        wants_echo: bool,
+    ) -> Option<Check> {
         let unagreed = self.agreement.unagreed.iter().take_while(|it| it.index <= append.last_index());
         let claim = unagreed.fold(None, |all, it| Some(it.claim.and(all)))?;
-        Some(Check { time: claim.time(context.clocks.steady), awaits_word: claim.needs_referees, wants_echo })
+        let (now, echoes) =
+            (context.clocks.steady, self.leadership.as_ref().and_then(|it| it.echoes.get(&to)));
+        let time = claim.time(now) + echoes.map_or(0, |it| it.leeway(now));
+        Some(Check { time, awaits_word: claim.needs_referees, wants_echo })
     }
 
     /// Returns whether this copy may store the entries now.
@@ -304,6 +329,10 @@ impl<T> Group<T> {
         let Some(leadership) = self.leadership.as_mut().filter(|_| is_own) else { return };
         let echoes = leadership.echoes.entry(from).or_default();
         echoes.awaited = echoes.awaited.max(echo.waits.then_some(echo.index));
+        if let Some(asked_at) = echo.index.checked_sub(REPEATED) {
+            echoes.last_answer = (now, now - asked_at);
+            echoes.is_slow &= now - asked_at > Doubt::SLACK;
+        }
         if let Some((last, asked_at)) = question {
             // Or a time that is ahead would pass once it had come, on a follower's later echo of the same entry.
             let mut is_in_time = echo.index >= REPEATED || echoes.disputed.is_none_or(|it| it <= stored);
@@ -317,7 +346,7 @@ impl<T> Group<T> {
                     (echoes.agreed, echoes.disputed) =
                         (entry.index, echoes.disputed.filter(|&it| it > entry.index));
                 } else if !agrees(echo.clock, asked..=entry.claim.time(now)) {
-                    echoes.disputed = Some(entry.index);
+                    (echoes.disputed, echoes.is_slow) = (Some(entry.index), false);
                     break;
                 } else if way_out <= SLOW_LINK && asked_at - entry.proposed_at >= round_trip {
                     echoes.outlasted = echoes.outlasted.max(entry.index);

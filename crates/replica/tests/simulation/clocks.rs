@@ -133,3 +133,33 @@ fn a_leader_whose_way_out_is_too_slow_for_a_witness_makes_way_for_one_that_commi
     }
     assert_ne!(cluster.leader(1), Some(0));
 }
+
+#[test]
+fn a_link_that_is_known_to_be_slow_commits_in_one_round_trip_and_gets_no_leeway_once_it_is_fast() {
+    const ONE_WAY: Millis = 750;
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    cluster.claim = Some(Claim { origin: 0, needs_referees: false });
+    let mut under_way = Vec::new();
+    let took = [(); 2].map(|()| {
+        let (before, start) = (cluster.history.released, cluster.now);
+        assert!(cluster.begin(0, 0, true));
+        while cluster.history.released == before {
+            assert!(cluster.now < start + 6_000, "nothing has been released");
+            cluster.parked = Some(Vec::new());
+            cluster.run(STEP_MS);
+            let (now, sent) = (cluster.now, cluster.parked.take().unwrap());
+            under_way.extend(sent.into_iter().map(|it| (now + ONE_WAY, it)));
+            deliver(&mut cluster, under_way.extract_if(.., |it| it.0 <= now).map(|it| it.1).collect());
+        }
+        cluster.now - start
+    });
+    assert!(took[0] > 4 * ONE_WAY && took[1] < 3 * ONE_WAY, "{took:?}");
+
+    deliver(&mut cluster, under_way.into_iter().map(|it| it.1).collect());
+    cluster.run(300);
+    (1..3).for_each(|node| cluster.nodes[node].clock_error_ms = 600);
+    let before = cluster.history.released;
+    assert!(cluster.begin(0, 0, true));
+    cluster.run(5_000);
+    assert_eq!(cluster.history.released, before);
+}

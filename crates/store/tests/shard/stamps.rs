@@ -195,6 +195,17 @@ fn code_that_may_set_a_timer_with_a_key_takes_no_first_event_without_referees() 
     });
 }
 
+#[test]
+fn code_whose_timers_have_no_keys_needs_no_referees_whatever_its_other_names_are() {
+    in_every_mode(|world| {
+        let source = "for (const to of Object.keys(monkey)) ctx.send(to, null, { delayMs })";
+        world.ok("a", deploy("p", code(source, &[], &[])));
+        compare(world, 0);
+        world.now.lacks_referees = true;
+        world.post("a");
+    });
+}
+
 /// Either the hour is an outage, or the event's two witnesses had missed it.
 fn cancel_a_first_timer_after_a_lost_hour(world: &mut World, delay: Millis) {
     compare(world, 0);

@@ -53,7 +53,8 @@ impl Edit<'_, part::Timers> {
     /// Code that names the options of a timer with a key gets them before its first event. Any other can still take
     /// those from its data, which [`Self::stamp_of`] makes safe.
     pub(in crate::rules) fn call_referees_for_code(&mut self, code: &Code) {
-        if code.javascript.contains("delayMs") && code.javascript.contains("key") {
+        let words = code.javascript.split(|it: char| !it.is_alphanumeric() && it != '_' && it != '$');
+        if ["delayMs", "key"].into_iter().all(|option| words.clone().any(|word| word == option)) {
             self.call_referees();
         }
     }
