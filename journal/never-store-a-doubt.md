@@ -54,6 +54,7 @@ On such a link every commit then took three round trips where 0.5.0 took one. At
 So a leader that has taken a follower at its word now asks it at every beat. While the answers keep coming, and each takes over 500 ms, its appends name a time that is later by the round trip's excess,
 400 ms at most. The follower then stores them by itself, within the same 900 ms. One prompt answer, one contradiction or 500 ms without an answer ends that.
 The price is a link that turns fast just as its leader misses a suspend of 500 to 900 ms: until the next answer arrives, a stamp can be that early, as on the slow link. Entries that need referees still take the three round trips.
+On the same nodes a post at 750 ms now takes 3.0 s, as in 0.5.0. Ten got 503 in the first 15 s, while the leaders learned, and none of 64 in the next. At 850 ms it was 26 and one, and at 600 none.
 
 At first any such answer passed, so a way back of 1.6 s hid a suspend of 2 s. Now the witness's clock may be at most 900 ms past the question's time, which keeps the stamp within its second.
 
