@@ -1,6 +1,6 @@
 # Relief kept a full fleet short of copies
 
-**Partly open. Found by** the simulator, in [twenty slow machines at their full load](handshakes-kept-a-machine-saturated.md):
+**Found by** the simulator, in [twenty slow machines at their full load](handshakes-kept-a-machine-saturated.md):
 
 ```sh
 tidewell-lab sim --machines 20 --separate --start-over 0s --slowdown 4 --full-load --only-copies
@@ -21,7 +21,7 @@ Relief made that worse. It kept up to a dozen shards moving among machines witho
 
 The last rule let a burst of moves go whenever all copies had caught up for a moment. Handovers for lag play no part: simulated fleets never make any.
 
-**Still open.** In no seed did all copies catch up promptly after every fault. Admission goes by the leader and its quorum, so nothing slows the clients of a shard whose third copy is on a saturated machine.
+**Left open then.** In no seed did all copies catch up promptly after every fault. Admission goes by the leader and its quorum, so nothing slows the clients of a shard whose third copy is on a saturated machine.
 Making them wait for it would let one slow machine hold up its shards, and was not tried.
 
 Four groups once [lacked a copy for minutes after the load](../service-on-machines.md#1-the-whole-service-no), on six real machines. That was not reproduced. A repair waits for a store with twice
@@ -34,4 +34,7 @@ the shard's size free, and those disks had been nearly full, which may explain i
 ## With calm placement
 
 All four seeds of that test now settle after each fault, so it has become `a_slow_fleet_under_five_times_that_load_settles_after_each_fault`, with the same shape and limits.
-That is no proof. On a build that lacked only a fix to `merged` and the lowering by swc, seeds 0, 1 and 3 settled, and seed 2 did not after the loss of all power. Its cause was not traced, so the issue stays listed.
+That is no proof. On a build that lacked only a fix to `merged` and the lowering by swc, seeds 0, 1 and 3 settled, and seed 2 did not after the loss of all power. Its cause was not traced.
+
+After a loss of all power, every group asked for votes in packets of its own, which [also drowned slow founders](../calm-placement.md#slow-founders-kept-electing). With that mended, seeds 2 and 4 to 7 all settle, within 43 to 95 s of each fault.
+So the issue is no longer listed, although we have not shown that this was its cause.

@@ -1,0 +1,51 @@
+# How calm it is, row by row
+
+The targets are for three quarters of what the remaining nodes hold.
+
+## The method
+
+Nodes of one core each ran `bench tidewell --scale 0.25 --doc-scale 0.05 --client shared` or a shape near it, in builds without link-time or profile-guided optimisation. Every answer was right. Times are in ms, from post to commit.
+
+The virtual machine had a load average of 65 to 95 on its 32 cores. **Three such nodes held from about 6,000 to over 8,000 events a second, and that changed within minutes.** So "three quarters" is only roughly true, and the worse runs were mostly near the whole.
+Other work stalled the shared disk's syncs for up to 250 ms. Runs marked † therefore kept their data in memory. With three nodes, the generator mostly shared their cores. The code changed between runs.
+
+## The rows
+
+| What | Target | Run | Result |
+|---|---|---|---|
+| Ten minutes with no fault | No move, no wait over 250 | 3 nodes, 4,500/s | **No move, no refusal.** The median second's p99 was 30. Five half-minutes had waits of 306 to 475, each beside a sync of 109 or more. |
+| A machine falls silent | No wait over 1,500; within the limits from 5 s on | Before [sharing](sharing-a-failover.md): 3 nodes, 4,000/s | 2,957 |
+| | | Shared, but by equal turns: 3,000 and 4,000/s | 1,358; **4,444** |
+| | | 3 nodes, 4,000/s† | 1,385, and within the limits after 2 s |
+| | | 3 nodes, 5,300/s†, which the two could barely carry | **1,670**, and 1,772 refused |
+| | | 4 nodes, 5,000/s† | 1,271, and within the limits after 1 s |
+| | | 4 nodes, 5,500/s | **1,673.** In the repair, 13 of 42 seconds were over 50, up to 269. |
+| A machine is killed | The same | 3 nodes, 5,300/s† | **1,967** with trust by account, and 901 by shard |
+| | | 4 nodes, 4,000/s, which is about half | 313. No second of the repair was over 50, and all copies were back after 29 s. |
+| It returns after 15 s | It gets only what it missed | 4 nodes, 5,000/s† | Three shards' repairs had begun, and were called off. The longest wait was 168. |
+| Growing and shrinking | No refusal, no wait over 250 | 3 to 6 to 4, 5,000/s | No refusal. **372** while growing, and **467** while shrinking. |
+| | | 3 to 6 to 5, 4,000/s, with waits of 300 beforehand | No refusal. **565** while growing, and 141 while shrinking. |
+| A rolling restart | The same | 3 nodes, 3,300/s | No refusal. **276** once, and otherwise 222. |
+| `finalize` on a cluster of a35585d0 | The same | 4,500/s; 5,000/s†; 5,000/s† with the gentler listing | No refusal. **920** beside a sync of 250; **450**; **369** while the host took a quarter of the cores |
+| Splits | No wait over 100 | The 18 in each of those runs | Most had under 100. The worst, apart from the slow syncs, were 146 and **369**. |
+| 40% of one node's core is taken | Within the limits after 10 s | Before [slack](room-and-robbery.md), 5,000/s | No move, and 2,875 refused |
+| | | 5,500/s†, shown to the node as stolen | It kept 4 shards. From 10 s on, one second of 14 was over 50, at **95**. |
+| | | 5,500/s†, as a busy neighbour | One move. Three seconds of 14 were over, up to **303**. |
+| | | 5,500/s†, with takers that waited 15 to 20 ms, before slack went by the square | Two moves, and **1,194 refused** |
+| A link is cut | Effects and posts go on | 3 nodes; 6; 6 and one way | No effect waited, no post failed, and all stayed ready. The first 5 s were not timed. |
+| Twice the load | 90% of the peak; accepted p99 250 | 1 node, 10,000/s | **81%**; 130 |
+| | | 3 nodes, 24,000/s† | 99%; **273**, and about 110 in three fifths of the run |
+| Five times, from some tenants | The same, and no other is refused | 3 nodes, 5,000/s steady | **2** of 100,000 refused. A p99 of about 90, but **607** with the first second and two stalls of the disk. |
+| | | 3 nodes, 8,000/s steady†, all that one of them held | **25,271** refused; 806 |
+| | | 1 node, 3,500/s steady, likewise | **338** and **3,832** refused; 229 and 379 |
+| `cold` | 3 s on two cores, none refused, the others' p99 at most doubled | Three bursts | **3.7, 3.9 and 4.8 s**, none refused. The others' p99 rose 2.9, 2.0 and 1.5 times. |
+
+## What the misses are made of
+
+- **A silence costs 1.2 to 1.3 s with no backlog at all:** 0.9 s until the election, and about a second until clients leave the node, and then the second attempt. That leaves 0.2 s for a second's backlog on cold spaces. A shorter timeout would cost needless elections, and was not tried.
+- **A handover opens 50 to 100 spaces on a core that has a quarter to spare.** By our reading, that is the 200 to 550 ms of growing and shrinking. Larger nodes spread it over their lanes.
+- **Refusing is not free.** While a node refused 13,000 posts a second, its sockets took a fifth of its core. If steady tenants need more than the rest, they are refused too.
+- **An overload's first seconds** cannot be told from the burst that [may only wait](../docs/limits.md#overload), so they are in the p99 of any short run.
+- **`finalize`** first listed every space's figures and then its status, 64 at a time, to find reused names. The readers then took most of a core in bursts. It now measures only the reused ones, and listings ask for 16 at a time.
+
+Admission still has its 80 constants. We began to switch its mechanisms off one by one under the model's tests, but did not finish, and removed none.
