@@ -102,6 +102,7 @@ A second reader compared each test with the one that it replaced. None had its l
 | `its_own_spaces_sends_reach_a_program_that_is_cut_off_…` | **Weaker for the owner**, whose writes had to pass through all 80 sends, and are now refused once the space holds 3.5 times its size. Stricter for the sends, of which none may bounce. |
 | `a_racing_clock_beside_a_dead_machine_…` | **Weaker than its script.** That set and cancelled the timers while the machine was dead, which now gets 503. It also failed if a cancel came too late to be judged. The test passes even if all 24 do, and then allows a timer that never fires. An early timer still fails it. |
 | `a_slow_clock_beside_a_dead_machine_…` | As strict about signatures, with 2 s in place of 300. **It does not post** while the machine is dead, for the same reason. |
+| `a_space_that_cannot_keep_up_…` | As strict. Its loop, posts and demands are the same. The loop now runs in a direct `eval`, since compiled code had ended the overload. |
 
 `a_link_that_stays_slow_commits` gives a write eleven seconds, where the gateway waits for five. So it passed at 850 ms each way, while three real nodes answered every post with 503.
-With 750 ms, a35585d0 answered all 128 posts in about 3 s. At 5371aa9b, 60 of 72 got 503, though each ran once. The links were delayed by proxies on loopback.
+With 750 ms, a35585d0 answered all 128 posts in about 3 s. At 5371aa9b, 60 of 72 got 503, though each ran once. Since 30228968, 10 do in the first 15 s, and then none. The links were delayed by proxies on loopback.
