@@ -90,7 +90,8 @@ fn a_space_whose_sends_double_without_end_is_held_back_and_stops_with_its_progra
 fn a_space_that_cannot_keep_up_is_refused_and_loses_nothing_that_was_accepted() {
     let bystander = bystander();
     let space = Space::on(bystander.cluster.clone(), "slow");
-    let slowly = "for (let n = 0; n < 1e6; n++); ctx.set('count', (ctx.get('count') ?? 0) + 1);";
+    // What a direct `eval` makes is never compiled, so this stays slow however often it runs.
+    let slowly = "eval('for (let n = 0; n < 1e6; n++);'); ctx.set('count', (ctx.get('count') ?? 0) + 1);";
     space.deploy("p", &format!("on: {{ add(ctx) {{ {slowly} }} }}"));
     let mut accepted = 0;
     let refused = eventually("a refusal", || {
