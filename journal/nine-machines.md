@@ -48,3 +48,30 @@ An event took 4.6 packets and 9.2 KB, counted at both ends on the servers, and w
 **The silence.** All eight of the machine's shards went to the same survivor, within a second. Its lanes then had two cores' worth of cold work, so the longest wait was 2.7 s, and 3.1 s for a watcher.
 It led 15 shards and its teammate 9 for the rest of the run. The repair copied two shards at a time, each in 36 to 41 s, which is about 10 MB a second.
 After 160 s, 16 of the 24 shards still had two copies. Recorded clients ran through the silence and the machine's return, and their 21,616 posts and 85,341 runs broke no promise.
+
+## 3. Three and twelve machines
+
+`5371aa9b` with [a guided build](build-flags.md), `--doc-scale 0.05` and `--space-rate 2500`, on machines as above. Twelve had 18,000 spaces and four generators, and stages of 70 s.
+Three of them then had 9,000 spaces and two generators, and stages of 120 s. Each is one run, with every answer right. The stages are too short to count as rates that hold.
+
+| Machines | Offered | For each | Missed | Commit p50 | p99 | Effect p99 | Node's µs an event | Machine's, with what was stolen |
+|---|---|---|---|---|---|---|---|---|
+| 3 | 15,000 | 5,000 | 0 | 16 | **34 to 35** | **60 to 61** | 241 | 349 |
+| 3 | 25,000 | 8,333 | 0 | 22 to 23 | 71 to 87 | 128 to 149 | 208 | 303 |
+| 3 | 30,000 | 10,000 | 2,965 | 33 to 35 | 139 to 155 | 209 to 232 | 198 | 286 |
+| 3 | 35,000 | 11,667 | 20,362 | 30 to 33 | 400 to 503 | 487 to 577 | 186 | 238 |
+| 12 | 60,000 | 5,000 | 0 | 17 to 20 | 52 to 62 | 103 to 110 | About 255 | 428 |
+| 12 | 80,000 | 6,667 | 0 | 21 | 67 to 82 | 121 to 135 | | |
+| 12 | 100,000 | 8,333 | 0 | 24 to 29 | 103 to 134 | 165 to 199 | About 206 | 310 |
+| 12 | 120,000 | 10,000 | 0 | 31 to 35 | 136 to 174 | 208 to 238 | | |
+
+Only the first row is within the limits. Some generators were marked as late: one of three machines' from 30,000 on, and one of the twelve's in each of the last three stages.
+
+**The rate now grows with the machines.** At `a35585d0`, twelve missed events from 64,000 a second on, and an event cost them a fifth more than it cost three. At 8,333 a second each, both now spend the same on it.
+
+**The tail is set by robbed machines, and by the cure.** Hosts took 5 to 55% of a machine, in spells of a few seconds that went from one to the next.
+This build relieved any machine with stolen time and slow queues, one shard after another. So the twelve made 25 handovers a minute, and ended with 15, 7, 2, 9, 15, 0, 0, 11, 13, 17, 1 and 6 leaderships.
+At 100,000, the busiest machines of the slow seconds were mostly takers, at 330 to 365% of four cores, while the relieved ones ran their lanes at 2 to 40% of one. The three made 56 handovers in nine minutes.
+We had guessed from the first run that relief came too late. Relief that follows every spell is too late as well, and it stays after the spell has gone. [The rule was changed](calm-placement.md) after this run.
+
+**Effects missed their limit where commits nearly met theirs.** Their p99 was 50 ms above the commits' at 60,000, against 26 on three machines. They gathered for up to 20 ms in this build, which is [8 ms now](costs-follow-load.md).
