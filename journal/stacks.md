@@ -74,7 +74,8 @@ All on a shared machine at load averages of 60 to 100, in builds without LTO, on
 
 The join's compaction is now one batch on each source, which was owed anyway: each removal of a copy flushes, and those small files fill the batch.
 
-On nine machines, loading 40 million documents took 95 s against 175, in a build that also had profile guidance and other changes.
+On nine machines, loading 40 million documents took 95 s against 175, in a build that also had profile guidance and other changes. Stores still slowed their writers for 0.6 to 26 s in all.
+In the five minutes at 25,000 events a second after it, write-back and compaction together took 23 µs an event, where compaction alone had taken 46. Disks got 8.7 KB an event, against 14.
 
 **A disk that is three quarters full.** One node loaded 25 million documents onto 16,000 MiB, in 409 s on three cores that it shared with the generator. Its state was then 12,100 to 12,600 MiB, and it was never nearly full.
 It took 7,000 events a second for two minutes, which is about one copy's share of the peak on nine machines, and every answer was right. But 0.15% were refused, and the p99 was 387 ms, with those cores nearly full.
@@ -82,8 +83,20 @@ Compaction cost 66 µs an event for that one copy. So the data fits, and the lim
 
 **A slow disk.** In [the scale model](waiting-for-oneself.md), whose compactions get 15 MB/s, the slow copy was whole 33 s after the load, against 60 to 72, and began no snapshot again.
 
-**An old store.** One node with 1 GiB had 20 million keys and outcomes and all 9 million pairs of 2,970 spaces, from `--aged`, and dropped its oldest period meanwhile. Ageing took 51 s. At 5,000 events a second, an event cost
-248 µs, against 257 just before it was aged. The machine drifts by more than a tenth, so that only rules out a large loss. That run's check failed, for a bug in the ageing itself, which wrote marks behind the leader's list of partners.
+**An old store.** One node with 1 GiB had 20 million keys and outcomes and all 9 million pairs of 2,970 spaces, from `--aged`, and dropped its oldest period meanwhile. Ageing took 51 to 55 s. These are runs of 40 s at 5,000 events a second.
+
+| | µs an event | Of them on lanes | p99, ms |
+|---|---|---|---|
+| New | 262 | 202 | 9 |
+| Aged | 283 | 230 | 4% refused |
+| Aged again | 301 | 242 | 13.5 |
+
+So it is 8 to 15% slower, against a target of a tenth. The lanes have all of that, presumably for reading each effect's mark and counter. In the run with refusals they waited for a core ten times as long as in the other,
+so other work on those cores is suspected. In the last run, the expiry showed in no second. A hundred million keys were not run.
+
+**A store that is silent for 15 s,** one of four under load, took no snapshot when it came back, and all shards were whole a second later. Four had been copied elsewhere in the 3 s before.
+
+**A state of 3 GB that RocksDB had compacted** took 4,000 events a second from its start, at a p99 of 33 ms as before, and every answer was right.
 
 ## What it costs
 
