@@ -138,3 +138,45 @@ Four changes were read for a way to lose a write or give a wrong answer, and non
 | Versions, addresses, restores and refusals | As strict. Tests of version 4 went with it. |
 | Listings, the full log, the count of groups, joins of two stores, missed splits | As strict |
 | Enums and namespaces | Stricter, as refusals became results. The pins no longer hold the compiler's edition, so two releases can lower one program differently during a roll. |
+
+## After the engine's own compaction
+
+A second check, again by a model that had written none of it, followed the work on speed: stacks, loads that never wait, gathered effects, watches through splits, shared failovers, rules in place and staged visits.
+All runs shared three cores, mostly with a second run, on a host with a load average near 90. **No run gave a wrong answer.** Three of "files" failed for lack of progress.
+
+"Files" now has 40 spaces with one writer each, on ext4 disks that lose what was not synced, with `--memory 64MiB`. They overwrite and delete about 11 MB a second among 130 MB of documents, and the page cache is emptied every few seconds.
+Listings, handlers' reads, watches and repeats of old keys are held against a model. Copies leave stores and return, and each store is restarted in turn, so that others lead. On a disk of 1 GiB, the log leaves about 230 MB free.
+
+| Build | Run | Result |
+|---|---|---|
+| 7de7c521, with a faster packer | Main, all faults, seed 70101 | Passed |
+| | Files, 1 GiB | **Failed**: a retirement took over 150 s |
+| | Files, 1 GiB, rolled between a35585d0 and this five times, and finalized | **Failed**: two spaces got only 429 for 90 s. Each release opened the other's stores. |
+| 5371aa9b | Main, all faults: 70106, and apart 70102 and 70108 | Passed |
+| | Main with disks: 70104, and apart 70107 | Passed |
+| | Main, rolled from a35585d0 forward, back and forward with kills, and finalized: 70103 | Passed |
+| | Main, with growth beside a dead store, lost files and cold spaces: 70105 | Passed |
+| | Moves, 22 faults; `chaos`, seed 70201 | Passed |
+| | Files, 1 GiB | Passed, but with the same refusals, and a store stalled for two minutes |
+| | Files, 2.5 GiB, apart | Passed, with no refusal |
+| | Files with small documents and a watch on each space, three times: 154 splits, 20 kills or pauses just after one was ordered, and 9 failovers in which a survivor was harmed within 20 ms | Passed. Watches went through splits without a reset. |
+| | The benchmark with 1,500 watchers: `move`, `rolling`, and `silent` twice | Every answer was right. Only `move` met all its limits on time. One repair was unfinished after 40 s, and a longer run's took 24 s. |
+| | Simulator: 407 usual seeds, 60 `--splitting`, and 30 each of `--strained`, `--restoring` and `--crowded` | Passed |
+| d96a6ce3 | Files, 1 GiB, alone on its cores | Passed, with no 429 |
+| | The same beside two other clusters | **Failed**: a retirement took over 150 s |
+| | Files, rolled five times and finalized, beside the same | Passed, with refusals under both releases |
+
+**Stalls on a tight disk.** At 5371aa9b a batch shrank to one file of 9 MB, the state fell into up to 1,000 files, and each batch made a job for each stack. A store then stayed crowded with no fault: other leaders' writes kept it so, while its own spaces were refused.
+a35585d0 carried that load without a refusal. Since d96a6ce3 the same store has about 100 files, and carries it too.
+
+**The slow retirement** remains, if compaction cannot keep up. The first guess was an import that waited up to 120 s for each file, and that wait is now short. But in the later failure each copy took seconds, and a move began only once its shard had a new leader.
+A leader that is to leave first hands over, and not to a store whose engine has lately been full. Both other voters often were, which fits but was not proved. The last shard was handed over about 10 s after the writes had ended.
+
+**Reading** found no way to lose or revive a row in these:
+
+| Change | What was tried |
+|---|---|
+| Unlinking a dropped copy | An import of the same range that sinks below the tombstone, an import between the write and the reading of its sequence, and unlinked deletions that uncover older rows |
+| Loads that never wait | A miss that is taken for an absent row, or for a bad file |
+| Watches through a split | Pushes that were numbered and never released, and a new channel's push that overtakes the notice |
+| Packed rows of partners | Two names with one hash, and a row that changes its length |
