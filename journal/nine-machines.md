@@ -10,6 +10,7 @@ all nodes share one page cache and one disk, and no node has its CPU taken by a 
 | 1. With calm placement, do 40 million documents load without a change of leader? Do 25,000 events a second and 60,000 watchers then stay within the limits? Where does an event's CPU go, and what makes the slow seconds? What does one machine's silence cost? | Nine servers of four cores, and three generators |
 | 2. With fewer packets, a cheaper event, relief for robbed machines and faster repairs, does the service hold the limits for 30 minutes, and then through a silence and its repair? | The same |
 | 3. What do three machines hold with a twentieth of the documents, and do twelve hold four fifths of that each? | Twelve servers of four cores, first three of them alone, and four generators |
+| 4. Once relief heeds only a lasting theft and effects gather for less, is the service calm, and within the limits? Only a model has tried that rule, and no host can be made to steal here. | The nine of the second run, and their generators |
 
 ## 1. With calm placement
 
