@@ -214,6 +214,12 @@ impl<T> Group<T> {
         {
             return Some("its messages take too long to be witnessed");
         }
+        // The referees at hand may all have agreed before the clocks stepped, and be too few. None is then left to dispute it.
+        let (clocks, claimed) = (context.clocks, claim.time(now));
+        let is_outdated = clocks.unchecked_from > proposed_at && !agrees(clocks.time(), claimed..=claimed);
+        if claim.needs_referees && is_outdated && now > proposed_at + patience {
+            return Some("the cluster's time disagrees");
+        }
         // By then a store whose own clock is wrong has found that out.
         let is_refuted = now > proposed_at + patience && echoes.values().any(|it| it.disputed == Some(index));
         is_refuted.then_some("another store's clock disagrees")
