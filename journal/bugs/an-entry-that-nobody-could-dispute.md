@@ -7,4 +7,4 @@ That comparison now disagreed with the entry for good. A leader stepped down onl
 
 **Fix.** A leader also steps down once its own comparison refutes such an entry. That drops the entry, which no copy has stored, and callers repeat it.
 
-**Test.** Seed 44, which `cargo test` runs.
+**Tests.** `an_entry_that_too_few_referees_…`, and seed 44, which `cargo test` runs.

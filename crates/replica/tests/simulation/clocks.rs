@@ -163,3 +163,19 @@ fn a_link_that_is_known_to_be_slow_commits_in_one_round_trip_and_gets_no_leeway_
     cluster.run(5_000);
     assert_eq!(cluster.history.released, before);
 }
+
+#[test]
+fn an_entry_that_too_few_referees_have_agreed_with_is_dropped_once_all_clocks_have_stepped() {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    cluster.claim = Some(Claim { origin: 0, needs_referees: true });
+    cluster.nodes[0].referees.needed = 3;
+    let (before, term) = (cluster.history.released, cluster.core(0).leader(1).unwrap().term());
+    assert!(cluster.begin(0, 0, true));
+    cluster.run(300);
+    for node in &mut cluster.nodes {
+        (node.clock_error_ms, node.unchecked_from) = (60_000, Millis::MAX);
+    }
+    cluster.run(5_000);
+    let leader = cluster.leader(1).unwrap();
+    assert!(cluster.history.released == before && cluster.core(leader).leader(1).unwrap().term() > term);
+}

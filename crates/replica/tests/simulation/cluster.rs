@@ -43,7 +43,9 @@ pub struct Node {
     pub disk_is_stuck: bool,
     /// How far its wall clock is ahead.
     pub clock_error_ms: i64,
-    referees: Referees,
+    pub referees: Referees,
+    /// See [`Clocks::unchecked_from`].
+    pub unchecked_from: Millis,
     /// Each sync takes up to this much longer.
     pub max_disk_delay_ms: Millis,
     /// And always this much.
@@ -373,7 +375,7 @@ impl Cluster {
         let number = core.start_number();
         core.tick(now);
         core.set_clocks(
-            Clocks { steady: EPOCH + now, origin: node.clock_error_ms, unchecked_from: 0 },
+            Clocks { steady: EPOCH + now, origin: node.clock_error_ms, unchecked_from: node.unchecked_from },
             node.referees.clone(),
         );
         node.inbox.drain(..).for_each(|(from, bytes)| core.receive(id(from), bytes));
