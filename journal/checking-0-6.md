@@ -159,12 +159,13 @@ Listings, handlers' reads, watches and repeats of old keys are held against a mo
 | | Moves, 22 faults; `chaos`, seed 70201 | Passed |
 | | Files, 1 GiB | Passed, but with the same refusals, and a store stalled for two minutes |
 | | Files, 2.5 GiB, apart | Passed, with no refusal |
-| | Files with small documents and a watch on each space, three times: 154 splits, 20 kills or pauses just after one was ordered, and 9 failovers in which a survivor was harmed within 20 ms | Passed. Watches went through splits without a reset. |
+| | Files with small documents and a watch on each space, three times: 154 splits, 20 kills or pauses just after one was ordered, and 9 failovers in which a survivor was harmed within 20 ms | Passed. Beyond their first updates, the watches had next to no resets. |
 | | The benchmark with 1,500 watchers: `move`, `rolling`, and `silent` twice | Every answer was right. Only `move` met all its limits on time. One repair was unfinished after 40 s, and a longer run's took 24 s. |
 | | Simulator: 407 usual seeds, 60 `--splitting`, and 30 each of `--strained`, `--restoring` and `--crowded` | Passed |
 | d96a6ce3 | Files, 1 GiB, alone on its cores | Passed, with no 429 |
 | | The same beside two other clusters | **Failed**: a retirement took over 150 s |
 | | Files, rolled five times and finalized, beside the same | Passed, with refusals under both releases |
+| 5f191a09 | Main, all faults: 70109, and apart 70110 | Passed |
 
 **Stalls on a tight disk.** At 5371aa9b a batch shrank to one file of 9 MB, the state fell into up to 1,000 files, and each batch made a job for each stack. A store then stayed crowded with no fault: other leaders' writes kept it so, while its own spaces were refused.
 a35585d0 carried that load without a refusal. Since d96a6ce3 the same store has about 100 files, and carries it too.
