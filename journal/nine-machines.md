@@ -50,6 +50,43 @@ An event took 4.6 packets and 9.2 KB, counted at both ends on the servers, and w
 It led 15 shards and its teammate 9 for the rest of the run. The repair copied two shards at a time, each in 36 to 41 s, which is about 10 MB a second.
 After 160 s, 16 of the 24 shards still had two copies. Recorded clients ran through the silence and the machine's return, and their 21,616 posts and 85,341 runs broke no promise.
 
+## 2. Thirty minutes, and a silence
+
+`5371aa9b` with [a guided build](build-flags.md), on other machines of the same kind, in six stages of six minutes. Every answer was right. **It stayed outside the limits.**
+These hosts took 90 to 130 µs for each event, against 40 in the first run, so the two runs' tails do not compare.
+
+Loading took 95 s, and 19 handovers.
+
+| Stage | Commit p50 | p99 | Longest | Effect p99 | Update p99 | Refused |
+|---|---|---|---|---|---|---|
+| 1 | 13 to 14 | 51 to 57 | 863 | 103 to 109 | 59 to 61 | 0 |
+| 2 | 16 to 17 | 61 to 63 | 401 | 109 to 110 | 70 to 72 | 0 |
+| 3 | 17 to 19 | 54 to 63 | 563 | 108 to 117 | 66 to 76 | 0 |
+| 4 | 18 to 23 | 47 to 62 | 360 | 93 to 110 | 57 to 71 | 0 |
+| 5 | 17 to 20 | 82 to 161 | About 1,700 | 160 to 249 | 106 to 124 | 13,815 |
+| 6, one falls silent | 19 to 20 | 193 to missed | 2,324, repeats included | 263 to missed | 159 to 193 | 45,943, and 6,148 cut off |
+
+One generator was marked as late in five stages.
+
+- **The five stages without a fault had 337 handovers,** for the reason that the next section gives. Leaders stood at 9, 14, 1, 14, 9, 1, 6, 10 and 8 when the machine fell silent, and it was one with 14.
+- **All refusals came from one machine,** in two spells in which its host took 45 to 70% of it. Both its teammates were robbed too in the first. The second came a minute after the repair had ended.
+- **The silence.** The survivors took seven shards each. The repair of 24 shards ended 135 s after the silence began, and refused nothing. In the first run it would have taken over seven minutes.
+- Recorded clients ran for the last 13 minutes. Their 83,559 posts and 332,124 runs broke no promise.
+
+| µs of a machine for an event | First run | Stage 1 | Stage 4 |
+|---|---|---|---|
+| Lanes | 242 | 172 | 190 |
+| Sockets, or clients and links | 89 | 70 | 64 |
+| Raft | 65 | 54 | 49 |
+| Compaction and write-back | 61 | 26 | 40 |
+| Watchers | 43 | 35 | 34 |
+| Log | 39 | 41 | 37 |
+| The whole machine, without what was stolen | 819 | 625 | 623 |
+| Packets | 4.6 | 3.7 | 3.4 |
+
+The machines are under half busy, so the remaining distance is not CPU. The median second's p99 is 45 to 53, and the median event takes 13 to 23 ms where the bare round trip and sync take 3.
+We have not yet traced a slow event through its hops on these machines.
+
 ## 3. Three and twelve machines
 
 `5371aa9b` with [a guided build](build-flags.md), `--doc-scale 0.05` and `--space-rate 2500`, on machines as above. Twelve had 18,000 spaces and four generators, and stages of 70 s.

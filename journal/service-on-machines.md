@@ -130,3 +130,17 @@ Healthy nodes judged themselves starved, gave all their shards away and stayed o
 - That those two mends would do for six and sixteen what they did for three. Misses fell, and the limits stayed far off.
 - That a reserve of 1 GiB would make 24 GB enough. What a store holds back for compactions is many times that.
 - A second run at full size was lost, because we restarted its data with a build of another unreleased row layout.
+
+## Latencies of the runs on four cores
+
+These are of `b5438b06`, in ms from post to commit.
+
+| Machines | Documents | Minutes | Offered a second | Missed | p50 | p99 | p99.9 | Longest | Effect p99 | Within the limits |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 3 | 2 million | 10 | 16,000 | 0 | 20 | 48 | 135 | 357 | 90 | Yes |
+| 3 | 2 million | 10 | 12,000, HTTP | 0 | 18 | 49 | 143 | 498 | 92 | Yes |
+| 6 | 40 million | 2 | 10,000 | 0 | 21 | 70 | 141 | 412 | 130 | No |
+| 6 | 40 million | 2 | 15,000 | 0 | 20 | 78 | 221 | 799 | 147 | No |
+| 6 | 40 million | 10 | 25,000 | 8.1% | 34 | – | – | – | – | No |
+| 16 | 8 million | 2 | 60,000 | 0.3% | 26 | 874 | – | – | 1,112 | No |
+| 16 | 8 million | 2 | 100,000 | 6.4% | 45 | – | – | – | – | No |
