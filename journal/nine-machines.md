@@ -69,7 +69,7 @@ Loading took 95 s, and 19 handovers.
 One generator was marked as late in five stages.
 
 - **The five stages without a fault had 337 handovers,** for the reason that the next section gives. Leaders stood at 9, 14, 1, 14, 9, 1, 6, 10 and 8 when the machine fell silent, and it was one with 14.
-- **All refusals came from one machine,** in two spells in which its host took 45 to 70% of it. Both its teammates were robbed too in the first. The second came a minute after the repair had ended.
+- **All refusals came from one machine,** in two spells in which its host took 45 to 70% of it. One teammate was robbed too in the first, and relief ended neither in time. The second came a minute after the repair had ended.
 - **The silence.** The survivors took seven shards each. The repair of 24 shards ended 135 s after the silence began, and refused nothing. In the first run it would have taken over seven minutes.
 - Recorded clients ran for the last 13 minutes. Their 83,559 posts and 332,124 runs broke no promise.
 
