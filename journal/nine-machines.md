@@ -11,6 +11,7 @@ all nodes share one page cache and one disk, and no node has its CPU taken by a 
 | 2. With fewer packets, a cheaper event, relief for robbed machines and faster repairs, does the service hold the limits for 30 minutes, and then through a silence and its repair? | The same |
 | 3. What do three machines hold with a twentieth of the documents, and do twelve hold four fifths of that each? | Twelve servers of four cores, first three of them alone, and four generators |
 | 4. Once relief heeds only a lasting theft and effects gather for less, is the service calm, and within the limits? Only a model has tried that rule, and no host can be made to steal here. | The nine of the second run, and their generators |
+| 5. At full size, where do the typical event and the slowest 1% spend their time, hop by hop? What is the least that these machines allow, by a bare log? How long are their hosts' stalls, and of one core or all? Which of the tick's settings shorten the tail there? | The same |
 
 ## 1. With calm placement
 
@@ -113,3 +114,17 @@ At 100,000, the busiest machines of the slow seconds were mostly takers, at 330 
 We had guessed from the first run that relief came too late. Relief that follows every spell is too late as well, and it stays after the spell has gone. [The rule was changed](calm-placement.md) after this run.
 
 **Effects missed their limit where commits nearly met theirs.** Their p99 was 50 ms above the commits' at 60,000, against 26 on three machines. They gathered for up to 20 ms in this build, which is [8 ms now](costs-follow-load.md).
+
+## 4. With relief only for a lasting theft
+
+`5f191a09` with a guided build, on the machines of the second run, in stages of five minutes at 25,000 events a second and 60,000 watchers. Every answer was right. **It stayed outside the limits.** The hosts took about 130 µs for each event.
+
+| Stage | Commit p50 | p99 | Effect p99 | Update p99 | Refused |
+|---|---|---|---|---|---|
+| 1 | 13 to 14 | 67 to 71 | 125 to 128 | 75 to 79 | 0 |
+| 2 | 14 to 16 | 72 to 90 | 132 to 150 | 77 to 86 | 0 |
+| 3, one falls silent | | 56 to 66 | 101 to 105 | | 0, and 2,012 cut off |
+
+The new rule ended the refusals, but not the moves: the first two stages had 85 handovers, and loading had 8. The median second's p99 was 47.
+The silence cost a longest wait of 1,447 to 1,508 ms, and 2.8 s for a watcher. The repair took 105 s. Recorded clients' 35,461 posts and 141,147 runs broke no promise.
+An event took 181 µs of the lanes, 55 of Raft, 42 of the clients' thread, 41 of the log, 36 for watchers, 30 of the links and 27 for the state, and 3.9 packets.
