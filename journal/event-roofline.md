@@ -3,6 +3,19 @@
 A saturated `tidewell` event was to cost 160 µs, against a [roofline](three-machines.md#the-roofline-term-by-term) of 100. After [the seven steps](the-steps-together.md) its threads took
 210 on twelve quiet cores. With later features it took 220 and 226 on six cores of a busy machine, and with [trails](trails.md) 183 and 198, in runs too short for much compaction. **So the target is missed by about 40 µs.** This entry says where they are.
 
+## Against a35585d0
+
+`f1aefe29` and `a35585d0` ran in turn, three times each, on a machine that ran nothing else. Three nodes had four cores each, with `--doc-scale 0.05` and stages of 35 s. The old build's generator was marked as out of connections in every stage.
+
+| Offered | Build | Completed | µs an event | Commit p99 | Effect p99 |
+|---|---|---|---|---|---|
+| 25,000 | Old | | 383, 314, 305 | Missed, 1,331, 1,210 | |
+| | New | All | 223, 195, 217 | 26, 25, 21 | 44, 42, 35 |
+| 50,000 | Old | 36,333, 31,807, 41,440 | 280, 353, 278 | | |
+| | New | 49,240, 49,962, 49,998 | 206, 178, 178 | Missed, 80, 56 | Missed, 135, 95 |
+
+At 50,000 the lanes took 110 µs, compaction 16, clients, Raft and write-back 13 each, the log 6 and the links 4. An event sent 2,670 B between nodes.
+
 ## Method
 
 The threads' times are the medians of three saturated runs at `74f1c443`, except that the lanes are taken as 125 µs. With trails they took 118 and 126, saturated on six cores.

@@ -37,6 +37,15 @@ The conversion was one script, since other work was under way in the same files.
 - `Shard`'s methods can all call each other. Only its data is divided.
 - A part's files lie in the folders `events`, `effects` and `direct`, and not in one of their own.
 
+A second reader then compared the path with quinn-proto and Restate's state machine, and **did not pass it.** A part that calls another, as with `self.queue()`, gets the callee's whole `Edit`, and with it all that the callee may call.
+22 of the 28 parts form one circle, and `Family::new` is public. In the executor, `Job` has 42 public fields, and `View` shows its cache and loader. The reader proposed five steps:
+
+1. Handles that give only the callee's entry points, with tests that must fail to compile.
+2. Actions in place of the calls that close the circle, and a test of the layers.
+3. Private fields for `Job` and `View`.
+4. A split of `Gathered`, and a waiver of the quota that ends with its scope.
+5. A split of `finish_handler`, and the remaining names.
+
 ## Names
 
 | Name | Its one meaning | The others are now |
