@@ -2,11 +2,13 @@
 //! bring an older copy up to date by sending only the difference.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewell_model::cluster::{CONTROL_GROUP, ClusterId, MapChange, NodeInfo};
 use tidewell_model::era::Era;
 use tidewell_model::routing::Route;
+use tidewell_model::settings::Settings;
 use tidewell_model::version::{FIRST, Version};
 use tidewell_model::wire::whole;
 use tidewell_model::{NodeId, ShardId, Tenant};
@@ -35,6 +37,7 @@ pub(crate) enum Key {
     ClusterVersion,
     Team(NodeId),
     Disk(NodeId),
+    Settings,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +65,8 @@ pub(crate) enum Entry {
     Team(NodeId, TeamId),
     /// From version 6. The size of a store's.
     Disk(NodeId, u64),
+    /// From version 6.
+    Settings(Arc<Settings>),
 }
 
 /// A time in which a store was down and had no vote, so that no roll call need wait for it. The later is the greater.
@@ -87,6 +92,7 @@ impl Entry {
             Self::ClusterVersion(_) => Key::ClusterVersion,
             Self::Team(store, _) => Key::Team(*store),
             Self::Disk(store, _) => Key::Disk(*store),
+            Self::Settings(_) => Key::Settings,
         }
     }
 
@@ -203,6 +209,14 @@ impl Atlas {
             *version
         } else {
             FIRST
+        }
+    }
+
+    pub(crate) fn settings(&self) -> Arc<Settings> {
+        if let Some(Entry::Settings(settings)) = self.get(Key::Settings) {
+            settings.clone()
+        } else {
+            Arc::default()
         }
     }
 
@@ -375,6 +389,7 @@ impl Atlas {
         let mut change = MapChange { is_genesis, ..MapChange::default() };
         change.replaces_routes = version == 0;
         change.cluster_version = (version == 0).then_some(FIRST);
+        change.settings = (version == 0).then(Arc::default);
         if self.newer_than(version).any(|(_, it)| matches!(it, Entry::Disk(..) | Entry::Retired(_))) {
             change.smallest_disk = self.stores().filter_map(|store| self.disk_bytes(store)).min();
         }
@@ -386,6 +401,7 @@ impl Atlas {
                 Entry::Control(members) => change.control = Some(members),
                 Entry::ControlGeneration(generation) => change.control_generation = generation,
                 Entry::ClusterVersion(version) => change.cluster_version = Some(version),
+                Entry::Settings(settings) => change.settings = Some(settings),
                 Entry::Cluster(_)
                 | Entry::Era(_)
                 | Entry::Absence(..)

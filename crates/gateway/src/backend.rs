@@ -1,8 +1,11 @@
 //! What the gateway needs from the node that it runs in.
 
+use std::sync::Arc;
+
 use futures_util::future::BoxFuture;
 use tidewell_model::cluster::{Answer, Question};
 use tidewell_model::program::Code;
+use tidewell_model::settings::Settings;
 use tidewell_model::traffic::Traffic;
 use tidewell_model::version::{Version, Versions};
 use tidewell_model::{ApiError, Message, Millis, Name, NodeId, Now, Text};
@@ -21,6 +24,11 @@ pub trait Backend: Send + Sync + 'static {
     /// The cluster's, from the cached map.
     fn version(&self) -> Version {
         Versions::OF_THIS_RELEASE.newest
+    }
+
+    /// The cluster's, from the cached map.
+    fn settings(&self) -> Arc<Settings> {
+        Arc::default()
     }
 
     /// The cluster's, once it has version 6, and so a signing key of its own.

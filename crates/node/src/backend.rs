@@ -64,6 +64,10 @@ impl Backend for NodeBackend {
         self.switchboard.parts().membership.version()
     }
 
+    fn settings(&self) -> Arc<tidewell_model::settings::Settings> {
+        self.switchboard.parts().membership.settings()
+    }
+
     fn id_for_tokens(&self) -> Option<tidewell_model::cluster::ClusterId> {
         let id = self.switchboard.parts().membership.badge().cluster();
         id.filter(|_| self.version() >= tidewell_model::version::SIXTH)

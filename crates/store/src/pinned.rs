@@ -54,4 +54,5 @@ enum Kind {
     Burden(rows::Burden),
     CutOff(rows::CutOff),
     Heavy(rows::Heavy),
+    Settings(tidewell_model::settings::Settings),
 }

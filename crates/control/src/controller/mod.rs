@@ -10,6 +10,7 @@ mod finalize;
 mod give_up;
 mod history;
 mod retire;
+mod settings;
 
 use tidewell_model::cluster::{
     Answer, CONTROL_GROUP, ClusterId, ClusterStatus, MapChange, NodeInfo, NodeStatus, Question,
@@ -131,6 +132,7 @@ impl Controller {
             let routes = copies.news_for(&controller.atlas).into_iter().map(Entry::Shard);
             let news = routes.chain(fences.iter().cloned().map(Entry::Fence));
             news.chain([Entry::Era(Era::of(term))]).for_each(|entry| controller.store(txn, entry));
+            controller.renew_settings(txn);
         }
         Ok(Some(controller))
     }
@@ -196,6 +198,7 @@ impl Controller {
                     | Question::Resume { .. }
                     | Question::GiveUp { .. } => return None,
                     Question::Retire(name) => self.drain(now, txn, &name),
+                    Question::Settings(proposal) => self.settle(txn, proposal),
                     Question::Finalize => self.finalize(now, txn),
                     Question::History { after, limit } => {
                         self.store_history(txn);

@@ -50,6 +50,7 @@ impl Member {
         }
         let begins_era = news.entries.iter().any(|it| it.0 > known && matches!(it.1, Entry::Era(_)));
         let retires = news.entries.iter().any(|it| it.0 > known && matches!(it.1, Entry::Retired(_)));
+        let settles = news.entries.iter().any(|it| it.0 > known && matches!(it.1, Entry::Settings(_)));
         let replaces =
             !self.info.role.stores() && known > GENESIS_VERSION && news.since == 0 && news.version() >= known;
         if !(if replaces { self.atlas.replace(news) } else { self.atlas.apply(news) }) {
@@ -63,7 +64,7 @@ impl Member {
         self.show_badge();
         // A founder must never forget that it has founded a cluster, and the folder's label must precede a version's rows.
         let is_urgent =
-            known <= GENESIS_VERSION || cluster_version != self.atlas.cluster_version() || retires;
+            known <= GENESIS_VERSION || cluster_version != self.atlas.cluster_version() || retires || settles;
         if is_urgent || self.is_small() {
             self.save();
         }

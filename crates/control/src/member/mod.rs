@@ -109,6 +109,14 @@ pub struct Member {
     pub shards_per_store: usize,
 }
 
+fn new_in_sixth(question: &Question) -> Option<&'static str> {
+    match question {
+        Question::History { .. } => Some("a history"),
+        Question::Settings(_) => Some("releases, feeds and issuers"),
+        _ => None,
+    }
+}
+
 impl Member {
     pub fn new(
         info: NodeInfo,
@@ -182,8 +190,10 @@ impl Member {
         } else if let Question::GiveUp { shards, lost, accepts_loss } = &question {
             let remedy = Remedy::GiveUp(shards.iter().copied().collect());
             self.survey(Salvage::new(now, number, lost, remedy, *accepts_loss));
-        } else if matches!(question, Question::History { .. }) && self.atlas.cluster_version() < SIXTH {
-            let message = "the cluster keeps a history only once its upgrade has ended: run `tidewell cluster finalize`";
+        } else if let Some(what) = new_in_sixth(&question).filter(|_| self.atlas.cluster_version() < SIXTH) {
+            let message = format!(
+                "the cluster keeps {what} only once its upgrade has ended: run `tidewell cluster finalize`"
+            );
             self.actions.push(MemberAction::Answer {
                 number,
                 answer: Err(ApiError::new(ErrorCode::BadRequest, message)),

@@ -44,7 +44,7 @@ struct GivingUp {
     accept_data_loss: bool,
 }
 
-async fn ask(gateway: &Gateway, question: Question) -> Result<cluster::Answer, ApiError> {
+pub(super) async fn ask(gateway: &Gateway, question: Question) -> Result<cluster::Answer, ApiError> {
     let asked = tokio::time::timeout(Duration::from_millis(PATIENCE), gateway.backend.ask_cluster(question));
     asked.await.map_err(|_| unavailable("the control group did not answer in time"))?
 }

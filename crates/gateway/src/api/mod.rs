@@ -20,6 +20,8 @@ mod route;
 mod scope;
 mod secret_change;
 mod secrets;
+#[allow(dead_code)]
+pub mod settings;
 mod snapshots;
 mod spaces;
 mod status;

@@ -7,6 +7,7 @@ use crate::feed::Holder;
 use crate::message::{CallId, Issued};
 use crate::request::{Request, Selection};
 use crate::roster::Filter;
+use crate::settings::Settings;
 use crate::subscription::Order;
 use crate::{Message, Millis, Name, NodeId, SpaceHash};
 
@@ -18,6 +19,7 @@ pub enum Call {
     Survey(SpaceHash, Filter),
     ClearFaults(SpaceHash),
     Cut(SpaceHash, CutStep),
+    Settle(SpaceHash, Arc<Settings>),
     /// To the store that keeps a snapshot.
     Pinned(NodeId, Option<Name>, PinnedRead),
     /// It is sent once, and waits until its deadline unless the link breaks. Only the store can tell meanwhile whether the
@@ -40,7 +42,9 @@ impl Call {
     pub(super) fn hash(&self) -> Option<SpaceHash> {
         match self {
             Self::Space(space, _) | Self::Issued(space, ..) => Some(space.space_hash()),
-            Self::ClearFaults(hash) | Self::Cut(hash, _) | Self::Survey(hash, _) => Some(*hash),
+            Self::ClearFaults(hash) | Self::Cut(hash, _) | Self::Survey(hash, _) | Self::Settle(hash, _) => {
+                Some(*hash)
+            }
             Self::Query(..) | Self::Order(_) | Self::Inspect(..) | Self::Pinned(..) => None,
         }
     }
@@ -56,7 +60,9 @@ impl Call {
     pub(super) fn may_resend(&self) -> bool {
         match self {
             Self::Space(_, request) | Self::Issued(_, request, _) => request.is_repeatable(),
-            Self::ClearFaults(_) | Self::Cut(..) | Self::Pinned(..) | Self::Survey(..) => true,
+            Self::ClearFaults(_) | Self::Cut(..) | Self::Pinned(..) | Self::Survey(..) | Self::Settle(..) => {
+                true
+            }
             Self::Query(..) | Self::Order(_) | Self::Inspect(..) => false,
         }
     }
@@ -80,6 +86,7 @@ impl Call {
                 Message::Survey { id, hash: *hash, filter: Box::new(filter.clone()) }
             }
             Self::ClearFaults(hash) => Message::ClearFaults { id, hash: *hash },
+            Self::Settle(hash, settings) => Message::Settle { id, hash: *hash, settings: settings.clone() },
             &Self::Cut(hash, step) => Message::Cut { id, hash, step },
             Self::Pinned(_, space, read) => {
                 Message::Pinned { id, space: space.clone(), read: Box::new(read.clone()) }

@@ -1,10 +1,12 @@
 //! Nodes, and the map of shards that the control group keeps and every node caches.
 
 use std::fmt;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::routing::Route;
+use crate::settings::Settings;
 use crate::time::{Bounds, Moment};
 use crate::version::{Build, Version};
 use crate::{Name, NodeId, ShardId, Text};
@@ -112,6 +114,7 @@ pub struct MapChange {
     pub cluster_version: Option<Version>,
     /// Its size, among all stores. From version 6.
     pub smallest_disk: Option<u64>,
+    pub settings: Option<Arc<Settings>>,
 }
 
 impl MapChange {
@@ -207,6 +210,8 @@ pub enum Question {
         after: Option<u64>,
         limit: u64,
     },
+    /// From version 6. Gives the settings, which a proposal replaces first if it has their revision.
+    Settings(Option<Settings>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -226,6 +231,7 @@ pub enum Answer {
         awaited: Vec<Name>,
     },
     History(crate::cluster_history::Page),
+    Settings(Arc<Settings>),
 }
 
 /// A group that has no leader and lacks some of its copies.

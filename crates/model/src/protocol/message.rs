@@ -11,6 +11,7 @@ use crate::feed::{Beat, Feed, Holder};
 use crate::following::BackupNotice;
 use crate::request::{Refusal, Request, Response, Selection};
 use crate::roster::Filter;
+use crate::settings::Settings;
 use crate::subscription::{Order, Results};
 use crate::succession::SuccessionMessage;
 use crate::traffic::TrafficMessage;
@@ -104,6 +105,12 @@ pub enum Message {
     Traffic(Box<TrafficMessage>),
     /// Like a push, from version 6 on.
     Continuation(Box<Continuation>),
+    /// From version 6. To the lane that leads `hash`, which would otherwise have them from its map a little later.
+    Settle {
+        id: CallId,
+        hash: SpaceHash,
+        settings: Arc<Settings>,
+    },
 }
 
 /// For which of a name's tenants a call is made. Any other refuses it.

@@ -14,6 +14,7 @@ pub mod request;
 pub mod roster;
 mod round_trip;
 pub mod routing;
+pub mod settings;
 pub mod subscription;
 pub mod succession;
 pub mod traffic;

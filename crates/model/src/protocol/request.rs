@@ -384,6 +384,8 @@ pub enum Response {
     Marked(Box<(Pin, crate::following::Bookmark, Vec<NodeId>)>),
     /// Empty if the copy lacks the first.
     Entries(Vec<bytes::Bytes>),
+    /// The hash after which the asker is to go on.
+    Settled(crate::SpaceHash),
 }
 
 /// Why a request got no [`Response`].

@@ -66,9 +66,10 @@ impl Label {
             Message::Call { space, .. } | Message::Alive { space, .. } => {
                 Self::Leader(space.space_hash() as u16)
             }
-            Message::ClearFaults { hash, .. } | Message::Cut { hash, .. } | Message::Survey { hash, .. } => {
-                Self::Leader(*hash as u16)
-            }
+            Message::ClearFaults { hash, .. }
+            | Message::Cut { hash, .. }
+            | Message::Survey { hash, .. }
+            | Message::Settle { hash, .. } => Self::Leader(*hash as u16),
             Message::Replica(_) => Self::Replica,
             Message::Beat(_) => Self::Beat,
             Message::Feed(Feed { space, .. })

@@ -13,6 +13,7 @@ use tidewell_model::message::{CallId, ReadJob};
 use tidewell_model::near::{Snapshot, Standpoint};
 use tidewell_model::request::Request;
 use tidewell_model::routing::Route;
+use tidewell_model::settings::Settings;
 use tidewell_model::storage::{HashRange, View};
 use tidewell_model::time::TICK;
 use tidewell_model::version::{Version, Versions};
@@ -81,6 +82,7 @@ pub struct Leaders<S> {
     is_behind: bool,
     first_to_tick: usize,
     cluster_version: Version,
+    settings: Arc<Settings>,
     pub(super) outgoing: Vec<(NodeId, Message)>,
     pub(super) addressees: Vec<NodeId>,
     pub(super) loads: Vec<Load<S>>,
@@ -123,6 +125,7 @@ impl<S: View> Leaders<S> {
             is_behind: false,
             first_to_tick: 0,
             cluster_version: Versions::OF_THIS_RELEASE.oldest,
+            settings: Arc::default(),
             tells_usual_at: 0,
             outgoing: Vec::new(),
             addressees: Vec::new(),
@@ -142,6 +145,10 @@ impl<S: View> Leaders<S> {
         if let Some(version) = change.cluster_version {
             self.cluster_version = version.max(Versions::OF_THIS_RELEASE.oldest);
             self.led.values_mut().for_each(|led| led.raise_version(&mut self.around, version));
+        }
+        if let Some(settings) = &change.settings {
+            self.settings = settings.clone();
+            self.led.values_mut().for_each(|led| led.take_settings(&mut self.around, settings));
         }
     }
 
@@ -256,6 +263,7 @@ impl<S: View> Leaders<S> {
                 let mut led = LedShard::new(session, rules, route);
                 led.out.held = held;
                 led.raise_version(&mut self.around, self.cluster_version);
+                led.take_settings(&mut self.around, &self.settings);
                 led.run(&mut self.around, Shard::end_inherited_leases);
                 let earlier = self.led.insert(led.route.range.first, led);
                 assert!(earlier.is_none(), "a shard's session begins before its last has ended");
@@ -329,9 +337,10 @@ impl<S: View> Leaders<S> {
                     .offer(Arrival { from, id, space, request, issued, seems_forged }, is_congested);
                 call.into_iter().for_each(|call| self.take_in(call));
             }
-            Message::ClearFaults { hash, .. } | Message::Cut { hash, .. } | Message::Survey { hash, .. } => {
-                self.pass_to_shard(hash, from, message)
-            }
+            Message::ClearFaults { hash, .. }
+            | Message::Cut { hash, .. }
+            | Message::Survey { hash, .. }
+            | Message::Settle { hash, .. } => self.pass_to_shard(hash, from, message),
             Message::Alive { ref space, .. } => self.pass_to_shard(space.space_hash(), from, message),
             Message::Reply { id, result } => self.courier.on_reply(self.around.now.mono, id, result),
             Message::Beat(beat) => self.around.executors.on_beat(self.around.now.mono, from, beat),
@@ -362,6 +371,7 @@ impl<S: View> Leaders<S> {
                 Message::Call { id, .. }
                 | Message::ClearFaults { id, .. }
                 | Message::Cut { id, .. }
+                | Message::Settle { id, .. }
                 | Message::Survey { id, .. },
             ) => {
                 self.reports.push(Report::Stray(from, id, hash));

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tidewell_model::load::Versioned;
 use tidewell_model::near::Standpoint;
 use tidewell_model::routing::Route;
+use tidewell_model::settings::Settings;
 use tidewell_model::storage::View;
 use tidewell_model::time::TICK;
 use tidewell_model::version::Version;
@@ -82,6 +83,10 @@ impl LedShard {
         if version > self.rules.version() {
             self.run(around, |rules, context| rules.raise_version(context, version));
         }
+    }
+
+    pub fn take_settings<S: View>(&mut self, around: &mut Surroundings<S>, settings: &Arc<Settings>) {
+        self.run(around, |rules, context| rules.take_settings(context, settings));
     }
 
     pub fn close_edits<S: View>(&mut self, around: &mut Surroundings<S>) {

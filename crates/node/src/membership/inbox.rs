@@ -8,6 +8,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tidewell_control::{Badge, Seed};
 use tidewell_model::cluster::{Answer, MapChange, NodeInfo, Question};
+use tidewell_model::settings::Settings;
 use tidewell_model::version::{FIRST, Version};
 use tidewell_model::{ApiError, ErrorCode, HashMap, Name, NodeId, Text};
 use tidewell_net::Admission;
@@ -50,6 +51,7 @@ pub(crate) struct Membership {
     directory: RwLock<HashMap<NodeId, NodeInfo>>,
     has_map: AtomicBool,
     version: AtomicU8,
+    settings: RwLock<Arc<Settings>>,
     pub(super) is_cut_off: AtomicBool,
     pub(super) badge: RwLock<Badge>,
     /// Set in the handshake itself, so that nothing commits while the member saves it.
@@ -61,10 +63,20 @@ pub(crate) struct Membership {
 impl Membership {
     pub(super) fn new(badge: Badge) -> (Arc<Self>, mpsc::Receiver<Input>) {
         let (inbox, inputs) = mpsc::channel(INBOX_SLOTS);
-        let (directory, has_map, version, is_cut_off, is_fenced, refusals) = Default::default();
+        let (directory, has_map, version, settings, is_cut_off, is_fenced, refusals) = Default::default();
         let badge = RwLock::new(badge);
         (
-            Arc::new(Self { inbox, directory, has_map, version, is_cut_off, badge, is_fenced, refusals }),
+            Arc::new(Self {
+                inbox,
+                directory,
+                has_map,
+                version,
+                settings,
+                is_cut_off,
+                badge,
+                is_fenced,
+                refusals,
+            }),
             inputs,
         )
     }
@@ -74,7 +86,15 @@ impl Membership {
         directory.extend(change.nodes.iter().map(|it| (it.id(), it.clone())));
         change.retired.iter().for_each(|node| drop(directory.remove(node)));
         self.version.fetch_max(change.cluster_version.unwrap_or(FIRST), Ordering::Relaxed);
+        change.settings.iter().for_each(|settings| self.note_settings(settings));
         self.has_map.store(true, Ordering::Release);
+    }
+
+    fn note_settings(&self, new: &Arc<Settings>) {
+        let mut settings = self.settings.write();
+        if new.revision > settings.revision {
+            *settings = new.clone();
+        }
     }
 
     pub(super) fn on_move(&self, info: NodeInfo) {
@@ -89,6 +109,10 @@ impl Membership {
     /// The cluster's.
     pub fn version(&self) -> Version {
         self.version.load(Ordering::Relaxed)
+    }
+
+    pub fn settings(&self) -> Arc<Settings> {
+        self.settings.read().clone()
     }
 
     pub fn is_cut_off(&self) -> bool {
@@ -163,6 +187,10 @@ impl Membership {
                 break;
             }
             if let Ok(Ok(outcome)) = tokio::time::timeout(ASK_AGAIN_AFTER, &mut answer).await {
+                // So whoever has made a change through this node finds it there at once.
+                if let Ok(Answer::Settings(new)) = &outcome {
+                    self.note_settings(new);
+                }
                 return outcome;
             }
         }

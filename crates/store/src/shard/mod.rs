@@ -22,10 +22,12 @@ mod waiters;
 mod waiting;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use tidewell_model::backup::CutStep;
 use tidewell_model::caller::STILL_READING;
 use tidewell_model::request::Refusal;
+use tidewell_model::settings::Settings;
 use tidewell_model::storage::{HashRange, View};
 use tidewell_model::succession::WorkingSet;
 use tidewell_model::version::{FIRST, Version};
@@ -45,7 +47,7 @@ use self::screening::Screening;
 pub use self::spaces::Heirloom;
 use self::spaces::{Slice, Spaces, read_slice};
 pub use self::standing::{AgeClock, CannotLead};
-use self::standing::{Standing, saved_beginnings, saved_shard_row};
+use self::standing::{Standing, saved_beginnings, saved_settings, saved_shard_row};
 use self::unreadable::Unreadable;
 use self::waiters::Waiters;
 use self::waiting::WaitingWrites;
@@ -61,6 +63,7 @@ pub struct Shard {
     leadership: Leadership,
     range: HashRange,
     version: Version,
+    settings: Arc<Settings>,
     standing: Standing,
     spaces: Spaces,
     leases: Leases,
@@ -105,6 +108,7 @@ impl Shard {
             leadership,
             range,
             version,
+            settings: saved_settings(view, range.first)?,
             standing: Standing::new(beginnings, age_clock, age, now.mono),
             spaces: Spaces::new(rest, config.cache_bytes),
             leases: Leases::default(),
@@ -129,13 +133,14 @@ impl Shard {
             counters: Counters::default(),
             written_bytes: 0,
         };
+        shard.on_new_settings();
         for (space, header) in headers.iter().filter(|(space, _)| config.lane.has(space.space_hash())) {
             shard.take_in(space, header, now.mono);
         }
         Ok(shard)
     }
 
-    /// Takes a `Call`, a `ClearFaults`, a `Cut`, a `Survey` or an `Alive`.
+    /// Takes a `Call`, a `ClearFaults`, a `Cut`, a `Settle`, a `Survey` or an `Alive`.
     pub fn handle(&mut self, context: &mut Context<'_>, from: NodeId, message: Message) {
         match message {
             Message::Call { id, space, request, issued } => {
@@ -168,9 +173,13 @@ impl Shard {
             Message::Cut { id, hash, step } if self.range.contains(hash) => {
                 self.cut(context, Asker { node: from, id }, step)
             }
-            Message::ClearFaults { id, .. } | Message::Cut { id, .. } | Message::Survey { id, .. } => {
-                redirect(context, Asker { node: from, id })
+            Message::Settle { id, hash, settings } if self.range.contains(hash) => {
+                self.settle(context, Asker { node: from, id }, hash, &settings)
             }
+            Message::ClearFaults { id, .. }
+            | Message::Cut { id, .. }
+            | Message::Survey { id, .. }
+            | Message::Settle { id, .. } => redirect(context, Asker { node: from, id }),
             Message::Alive { space, epoch } => self.leases.on_alive(&space, epoch, context.now.mono),
             _ => {}
         }

@@ -371,9 +371,15 @@ impl Shard {
                 });
                 cleared.map_err(|problem| report(context, space, problem))
             });
-        // The asker goes on with the next hash, and so comes to each of the lanes.
+        context
+            .out
+            .held
+            .push(asker.reply(cleared.map(|()| Response::FaultsCleared(self.end_of_visit(asked)))));
+    }
+
+    /// The asker goes on with the next hash after this, and so comes to each of the lanes.
+    pub(super) fn end_of_visit(&self, asked: SpaceHash) -> SpaceHash {
         let has_met_all_lanes = asked - self.range.first >= 2 * (self.config.lane.count as u64 - 1);
-        let last = if has_met_all_lanes { self.range.last } else { asked };
-        context.out.held.push(asker.reply(cleared.map(|()| Response::FaultsCleared(last))));
+        if has_met_all_lanes { self.range.last } else { asked }
     }
 }

@@ -90,6 +90,7 @@ impl Shard {
     pub fn save_age(&mut self, context: &mut Context<'_>, split_at: SpaceHash) {
         [self.range.first, split_at].into_iter().for_each(|first| self.save_age_for(context, first));
         self.save_beginnings(context, split_at);
+        self.save_settings(context, split_at);
     }
 
     pub(in crate::shard) fn save_age_for(&mut self, context: &mut Context<'_>, first: SpaceHash) {

@@ -25,7 +25,7 @@ pub(in crate::shard) struct Beginnings {
 }
 
 /// Each lane has a row of its own, behind those of the age clock.
-fn key(first: SpaceHash, lane: u16) -> Vec<u8> {
+pub(super) fn key(first: SpaceHash, lane: u16) -> Vec<u8> {
     [&age::key(first, u16::MAX)[..], &lane.to_be_bytes()].concat()
 }
 

@@ -1,7 +1,8 @@
-//! The rows that are the shard's own and no space's: its age clock, its version, and when it was restored or given up.
+//! The rows that are the shard's own and no space's: its age clock, its version, its settings, and when it was restored or given up.
 
 mod age;
 mod beginnings;
+mod settings;
 mod version;
 
 use std::collections::BTreeSet;
@@ -11,6 +12,7 @@ use tidewell_model::{Millis, SpaceHash};
 pub use self::age::AgeClock;
 pub(super) use self::age::saved as saved_shard_row;
 pub(super) use self::beginnings::{Beginnings, saved as saved_beginnings};
+pub(super) use self::settings::saved as saved_settings;
 pub use self::version::CannotLead;
 
 #[derive(Debug)]

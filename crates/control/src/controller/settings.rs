@@ -1,0 +1,37 @@
+//! The cluster's settings, which the controller stores and spreads but does not read.
+
+use std::sync::Arc;
+
+use tidewell_model::ApiError;
+use tidewell_model::cluster::Answer;
+use tidewell_model::settings::Settings;
+use tidewell_model::storage::Txn;
+
+use super::Controller;
+use crate::atlas::Entry;
+
+impl Controller {
+    /// A proposal counts only if it was made from the present revision, so a repeat of it changes nothing.
+    pub(super) fn settle(
+        &mut self,
+        txn: &mut dyn Txn,
+        proposal: Option<Settings>,
+    ) -> Result<Answer, ApiError> {
+        if let Some(proposal) = proposal.filter(|it| it.revision == self.atlas.settings().revision) {
+            proposal.check_size()?;
+            self.store_settings(txn, proposal);
+        }
+        Ok(Answer::Settings(self.atlas.settings()))
+    }
+
+    /// A shard may have logged a revision that the control group has lost since.
+    pub(super) fn renew_settings(&mut self, txn: &mut dyn Txn) {
+        if self.atlas.settings().revision > 0 {
+            self.store_settings(txn, Arc::unwrap_or_clone(self.atlas.settings()));
+        }
+    }
+
+    fn store_settings(&mut self, txn: &mut dyn Txn, settings: Settings) {
+        self.store(txn, Entry::Settings(Arc::new(settings.at_revision(self.next_version))));
+    }
+}

@@ -1,0 +1,73 @@
+//! Reading and changing the cluster's settings. [`crate::Backend::settings`] has this node's copy, which may be a second old.
+
+use std::sync::Arc;
+
+use futures_util::TryStreamExt;
+use tidewell_model::ApiError;
+use tidewell_model::caller::Call;
+use tidewell_model::cluster::{Answer, Question};
+use tidewell_model::request::Response;
+use tidewell_model::settings::{Setting, Settings};
+
+use super::all_shards::ask_all_shards;
+use super::cluster::ask;
+use crate::Gateway;
+use crate::calls::{unavailable, wrong_response};
+
+/// How often a change is made anew because another came first.
+const ATTEMPTS: usize = 16;
+
+async fn propose(gateway: &Gateway, proposal: Option<Settings>) -> Result<Arc<Settings>, ApiError> {
+    match ask(gateway, Question::Settings(proposal)).await? {
+        Answer::Settings(settings) => Ok(settings),
+        _ => Err(wrong_response()),
+    }
+}
+
+/// With every change that has been confirmed.
+pub async fn current(gateway: &Gateway) -> Result<Arc<Settings>, ApiError> {
+    propose(gateway, None).await
+}
+
+/// Replaces one value, or removes it for `None`. See [`change_all`].
+pub async fn change<T: Setting>(
+    gateway: &Gateway,
+    name: &str,
+    mut new: impl FnMut(Option<T>) -> Result<Option<T>, ApiError>,
+) -> Result<Arc<Settings>, ApiError> {
+    change_all(gateway, |all| new(all.get(name)).map(|value| all.set(name, value.as_ref()))).await
+}
+
+/// `edit` runs again if another change comes first. Returns once every shard has committed the result.
+/// After `Unavailable` the change may have been stored, and then reaches them all the same.
+pub async fn change_all(
+    gateway: &Gateway,
+    mut edit: impl FnMut(&mut Settings) -> Result<(), ApiError>,
+) -> Result<Arc<Settings>, ApiError> {
+    let mut base = current(gateway).await?;
+    for _ in 0..ATTEMPTS {
+        let mut proposal = Settings::clone(&base);
+        edit(&mut proposal)?;
+        proposal.check_size()?;
+        let stored = match proposal == *base {
+            true => base.clone(),
+            false => propose(gateway, Some(proposal.clone())).await?,
+        };
+        if stored.include_changes(&base, &proposal) {
+            return tell_shards(gateway, &stored).await.map(|()| stored);
+        }
+        base = stored;
+    }
+    Err(unavailable("the cluster's settings keep being changed by others"))
+}
+
+async fn tell_shards(gateway: &Gateway, settings: &Arc<Settings>) -> Result<(), ApiError> {
+    let calls = &gateway.calls;
+    let tell = |hash| async move {
+        match calls.call(Call::Settle(hash, settings.clone()), calls.deadline()).await? {
+            Response::Settled(last) if last >= hash => Ok(((), last)),
+            _ => Err(wrong_response()),
+        }
+    };
+    ask_all_shards(calls, tell).try_concat().await.map(drop)
+}

@@ -1,0 +1,80 @@
+//! The cluster's settings, as far as this shard has heard of them.
+//!
+//! A lane logs them before anything that rests on them. So the next leader goes on with them even if its own map is behind.
+
+use std::sync::Arc;
+
+use tidewell_model::SpaceHash;
+use tidewell_model::request::{Refusal, Response};
+use tidewell_model::settings::Settings;
+use tidewell_model::storage::{ReadError, Scan, Table, View};
+use tidewell_model::version::SIXTH;
+
+use super::beginnings;
+use crate::Context;
+use crate::context::Asker;
+use crate::format::{Row, decode, encode_at};
+use crate::shard::Shard;
+
+impl Row for Settings {}
+
+/// Each lane has a row of its own, behind those of the beginnings.
+fn key(first: SpaceHash, lane: u16) -> Vec<u8> {
+    [&beginnings::key(first, u16::MAX)[..], &lane.to_be_bytes()].concat()
+}
+
+/// The latest of the lanes'.
+pub(in crate::shard) fn saved(view: &dyn View, first: SpaceHash) -> Result<Arc<Settings>, ReadError> {
+    let (start, end, mut latest) = (&key(first, 0), &key(first, u16::MAX), Some(Settings::default()));
+    view.scan(Scan { table: Table::Data, start, end: Some(end), reverse: false }, &mut |_, row| {
+        let both = latest.take().zip(decode::<Settings>(row));
+        latest = both.map(|(latest, row)| std::cmp::max_by_key(latest, row, |it| it.revision));
+        true
+    })?;
+    latest.map(Arc::new).ok_or_else(|| ReadError("the row with a shard's settings is malformed".into()))
+}
+
+impl Shard {
+    /// Unless it has later ones, or has yet to hear of the version that they came with.
+    pub fn take_settings(&mut self, context: &mut Context<'_>, settings: &Arc<Settings>) {
+        if settings.revision <= self.settings.revision || self.version < SIXTH {
+            return;
+        }
+        self.close_edits(context);
+        self.settings = settings.clone();
+        for &first in self.standing.split_points.iter().chain([&self.range.first]) {
+            self.save_settings(context, first);
+        }
+        self.on_new_settings();
+    }
+
+    /// Also as the shard opens. Each concern decodes its topic here.
+    pub(in crate::shard) fn on_new_settings(&mut self) {
+        tracing::debug!(first = self.range.first, revision = self.settings.revision, "a shard has settings");
+    }
+
+    /// Answers once they, or later ones, have committed.
+    pub(in crate::shard) fn settle(
+        &mut self,
+        context: &mut Context<'_>,
+        asker: Asker,
+        asked: SpaceHash,
+        settings: &Arc<Settings>,
+    ) {
+        self.take_settings(context, settings);
+        let answer = match self.settings.revision >= settings.revision {
+            true => Ok(Response::Settled(self.end_of_visit(asked))),
+            false => Err(Refusal::Unsure),
+        };
+        context.out.held.push(asker.reply(answer));
+    }
+
+    /// For the shard that begins at `first`, or will once it has split off.
+    pub(in crate::shard) fn save_settings(&self, context: &mut Context<'_>, first: SpaceHash) {
+        if self.settings.revision > 0 {
+            let mut row = Vec::new();
+            encode_at(self.version, &mut row, &self.settings);
+            context.txn.put(Table::Data, &key(first, self.config.lane.index as u16), &row);
+        }
+    }
+}
