@@ -134,12 +134,13 @@ impl<T> Group<T> {
         Ok(())
     }
 
-    /// For a leader that is to leave: the first of the least reluctant. A node may stay slow for good, so that is no bar.
+    /// For a leader that is to leave: the first of the least reluctant. A node may stay slow for good, and writers may keep
+    /// its engine full, so neither is a bar.
     pub fn heir(&self, context: &Context<T>, among: &[NodeId], grace: Millis) -> Option<NodeId> {
         let is_fit =
             |&&node: &&NodeId| self.record.layout.is_voter(node) && self.is_sound(context, node, grace);
         let fit = among.iter().filter(is_fit).filter_map(|&node| self.follower(node));
-        fit.filter(|it| it.reluctance <= Reluctance::Slow).min_by_key(|it| it.reluctance).map(|it| it.node)
+        fit.filter(|it| it.reluctance < Reluctance::Unable).min_by_key(|it| it.reluctance).map(|it| it.node)
     }
 
     /// A transfer to such an heir.

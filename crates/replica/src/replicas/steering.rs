@@ -199,7 +199,7 @@ impl<E: Engine, T> Replicas<E, T> {
         self.led(group).and_then(|(group, context)| group.transfer(context, to))
     }
 
-    /// Which of these is to lead a group that this node leaves: a slow one, if none is willing.
+    /// Which of these is to lead a group that this node leaves: a reluctant one, if none is willing.
     pub fn heir(&self, group: ShardId, among: &[NodeId]) -> Option<NodeId> {
         self.groups.get(&group)?.heir(&self.context, among, self.context.config.election_ms)
     }

@@ -263,6 +263,20 @@ fn a_leader_that_is_to_leave_takes_a_slow_heir_only_if_none_is_willing() {
 }
 
 #[test]
+fn a_leader_that_is_to_leave_does_not_wait_for_its_followers_engines_to_catch_up() {
+    let (mut cluster, both) = (with_lagging(&[1, 2]), [1, 2].map(id));
+    for (full, heir) in [(1, 2), (2, 1)] {
+        cluster.core(full).set_reluctance(Reluctance::Full);
+        cluster.write_everywhere();
+        cluster.run(1_000);
+        assert_eq!(cluster.core(0).heir(1, &both), Some(id(heir)));
+    }
+    cluster.core(0).resign(1, id(1)).unwrap();
+    cluster.run(5_000);
+    assert_eq!(cluster.leader(1), Some(1));
+}
+
+#[test]
 fn a_damaged_leader_is_replaced_although_both_followers_lag() {
     let mut cluster = with_lagging(&[1, 2]);
     cluster.nodes[0].disk.engine.fail_reads(Table::History, key(9, 1));

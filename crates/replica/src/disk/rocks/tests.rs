@@ -111,7 +111,7 @@ fn it_can_be_crowded_again_after_a_compaction_has_failed_and_recovered() {
     wait_until("one succeeds", || rocks.files().new.is_empty() && rocks.compaction.is_working());
 
     let _turn = rocks.compaction.take_turn();
-    write_files(&rocks, MOST_FILES - 1);
+    write_files(&rocks, (tuning::CROWDED_FILL * BATCH_FILES as f64) as usize + 1);
     assert!(rocks.is_crowded());
 }
 
