@@ -368,6 +368,10 @@ pub struct Remarks {
     pub slack: u16,
     /// The size of a store's disk.
     pub disk_bytes: u64,
+    /// For how many milliseconds events and small calls have lately waited in a store's queues, where that counts as slow.
+    pub strain: u16,
+    /// The thousandths of its cores' time that their host has withheld, over some seconds.
+    pub stolen: u16,
 }
 
 /// Whether a store could lead more, as its queues tell.

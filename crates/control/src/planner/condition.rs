@@ -3,6 +3,7 @@
 use tidewell_model::cluster_history::Reason;
 use tidewell_model::{BootId, Millis};
 
+use super::patience::{Patience, Spell, Theft};
 use super::policy::Policy;
 use super::smoothed;
 use crate::protocol::{Activity, Appetite};
@@ -25,6 +26,8 @@ pub(super) struct Condition {
     /// For how long it has wanted no further shard to lead.
     pub sated_for: Millis,
     pub full_for: Millis,
+    pub spell: Spell,
+    theft: Theft,
     /// For so much longer, it has too lately been overloaded to relieve another.
     pub recovers_for: Millis,
     relieved_until: Option<Millis>,
@@ -40,7 +43,14 @@ pub(super) struct Condition {
 }
 
 impl Condition {
-    pub fn observe(&mut self, elapsed: Millis, boot: BootId, activity: &Activity, policy: &Policy) {
+    pub fn observe(
+        &mut self,
+        elapsed: Millis,
+        boot: BootId,
+        activity: &Activity,
+        policy: &Policy,
+        patience: &mut Patience,
+    ) {
         let [busy, own_busy] = [activity.busy, activity.remarks.own_busy].map(|it| f64::from(it) / 1e3);
         if self.boot != boot {
             *self = Self { boot, busy, own_busy, is_filling: self.is_filling, ..Self::default() };
@@ -49,6 +59,8 @@ impl Condition {
         self.own_busy = smoothed(self.own_busy, own_busy, elapsed);
         self.slack = f64::from(activity.remarks.slack) / 1e3;
         let appetite = activity.appetite();
+        self.spell.observe(elapsed, appetite, activity.remarks.strain, patience);
+        self.theft.observe(activity.remarks.stolen, patience);
         self.waited_for = match appetite {
             Appetite::Overloaded => (self.waited_for + elapsed).min(policy.lasting),
             Appetite::Sated | Appetite::Willing => self.waited_for.saturating_sub(elapsed),
@@ -76,6 +88,7 @@ impl Condition {
         if matches!(reason, Reason::Waiting | Reason::Overload) {
             self.reliefs = (self.reliefs + u32::from(!self.is_relieved(now))).min(8);
             self.at_ease_for = 0;
+            self.spell.note_relief();
             (self.relieved_until, self.spared_until) =
                 (Some(now + policy.respite()), now + policy.lasting / 2);
         }

@@ -8,6 +8,7 @@ mod condition;
 mod fleet;
 mod layout;
 mod load;
+mod patience;
 mod policy;
 mod repair;
 mod round;
@@ -18,11 +19,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_model::cluster_history::Reason;
 use tidewell_model::routing::Route;
+use tidewell_model::version::SIXTH;
 use tidewell_model::{HashMap, Millis, NodeId, ShardId, mark};
 
 use self::condition::Condition;
 use self::fleet::Fleet;
 use self::layout::Layout;
+use self::patience::Patience;
 pub use self::policy::Policy;
 use self::round::Round;
 pub(crate) use self::subject::without;
@@ -112,6 +115,7 @@ pub(crate) struct Planner {
     policy: Policy,
     groups: BTreeMap<ShardId, Group>,
     conditions: HashMap<NodeId, Condition>,
+    patience: Patience,
     observed_at: Millis,
     /// Until then further new stores may follow the last.
     gathers_until: Millis,
@@ -137,6 +141,7 @@ impl Planner {
             policy,
             groups: BTreeMap::new(),
             conditions: HashMap::default(),
+            patience: Patience::default(),
             observed_at: now,
             gathers_until: 0,
             sheds_until: BTreeMap::new(),
@@ -233,13 +238,15 @@ impl Planner {
         let elapsed = now - std::mem::replace(&mut self.observed_at, now);
         self.conditions.retain(|&node, _| atlas.node(node).is_some());
         self.sheds_until.retain(|_, until| now < *until);
+        self.patience.fade(elapsed);
         let mut has_no_team = false;
         for store in atlas.stores() {
             let Some((activity, stamp)) = roll.activity(now, store).zip(roll.stamp(store)) else { continue };
             if !self.conditions.contains_key(&store) && activity.copies == 0 {
                 self.gathers_until = now + GATHERING;
             }
-            self.conditions.entry(store).or_default().observe(elapsed, stamp.boot, activity, &self.policy);
+            let condition = self.conditions.entry(store).or_default();
+            condition.observe(elapsed, stamp.boot, activity, &self.policy, &mut self.patience);
             has_no_team |= atlas.team(store).is_none() && atlas.node_count() >= LEAST_STORES;
         }
         let may_seat = has_no_team && now >= self.gathers_until && now >= self.waits_for_lost_until;
@@ -295,7 +302,11 @@ impl Planner {
         round.repair(waits_for_lost);
         if !sits_out {
             round.make_room(&shedding.chain(self.sheds_until.keys().copied()).collect());
-            round.relieve(&giving.collect(), self.groups.len() as u64);
+            // Until then stores report no strain.
+            let patience = (atlas.cluster_version() >= SIXTH).then_some(self.patience);
+            for store in round.relieve(&giving.collect(), self.groups.len() as u64, patience) {
+                self.conditions.entry(store).or_default().spell.note_chance();
+            }
             round.shape(&layout, is_tally_whole && is_seated);
         }
         let Round { orders, waiting, .. } = round;

@@ -8,6 +8,7 @@ use tidewell_model::{Millis, NodeId, ShardId, mark};
 
 use super::fleet::{Fleet, Scale, TURN};
 use super::layout::Layout;
+use super::patience::Patience;
 use super::policy::Policy;
 use super::subject::{Subject, Wish};
 use super::{SETTLING_AT_WORST, load, repair};
@@ -77,8 +78,15 @@ impl<'a> Round<'a> {
         }
     }
 
-    /// Each store whose queues wait gives up the busiest shard that a taker has room for, unless it is `giving` one.
-    pub fn relieve(&mut self, giving: &BTreeSet<NodeId>, shards: u64) {
+    /// Each store whose queues have waited beyond patience gives up the busiest shard that a taker has room for, unless it
+    /// is `giving` one. Returns the stores for which there is a taker.
+    pub fn relieve(
+        &mut self,
+        giving: &BTreeSet<NodeId>,
+        shards: u64,
+        patience: Option<Patience>,
+    ) -> Vec<NodeId> {
+        let mut with_takers = Vec::new();
         let mut led = BTreeMap::<NodeId, Vec<Subject>>::new();
         for subject in self.free().into_iter().filter(|it| it.load() > 0 && self.now >= it.group.stays_until)
         {
@@ -93,7 +101,13 @@ impl<'a> Round<'a> {
             let of_shard =
                 |&it: &Subject<'a>| load::handovers(&it, fleet).into_iter().map(move |wish| (it, wish));
             let mut choices = Vec::from_iter(led.iter().flat_map(of_shard));
-            if choices.is_empty() && fleet.store(giver).condition.waited_for >= self.policy.lasting {
+            with_takers.extend(choices.first().map(|_| giver));
+            let condition = &fleet.store(giver).condition;
+            let has_lasted = condition.waited_for >= self.policy.lasting;
+            if !has_lasted && patience.is_some_and(|it| !it.is_worn_out_by(&condition.spell)) {
+                continue;
+            }
+            if choices.is_empty() && has_lasted {
                 choices.extend(load::relocation(&led, fleet, shards));
             }
             if let Some((subject, wish)) = choices.into_iter().find(|(it, wish)| it.has_turn(fleet, &wish.0))
@@ -105,6 +119,7 @@ impl<'a> Round<'a> {
                 self.order(&subject, wish);
             }
         }
+        with_takers
     }
 
     /// Until `may_start`, the wishes only count as waiting.

@@ -8,5 +8,6 @@ mod model;
 mod placement;
 mod repairs;
 mod restores;
+mod spells;
 mod uneven;
 mod zones;

@@ -72,6 +72,9 @@ pub struct Cluster {
     pub batches: u64,
     /// Each store is willing unless it is given.
     pub appetites: BTreeMap<NodeId, Appetite>,
+    /// That of an overloaded store has no bound, unless it is given.
+    pub strains: BTreeMap<NodeId, u16>,
+    pub stolen: BTreeMap<NodeId, u16>,
     pub stalling: BTreeSet<NodeId>,
     pub policy: Policy,
     pub cores: u16,
@@ -292,6 +295,11 @@ impl Cluster {
         let start_number = self.start_numbers.get(&node).copied().unwrap_or(0);
         let room = self.rooms.get(&node).copied();
         let busy = self.busy.get(&node).copied().unwrap_or(0);
+        let strain = match appetite {
+            Appetite::Willing => 0,
+            Appetite::Sated => self.strains.get(&node).copied().unwrap_or(0),
+            Appetite::Overloaded => self.strains.get(&node).copied().unwrap_or(u16::MAX),
+        };
         member.tick(self.now, || {
             Activity {
                 busy,
@@ -302,6 +310,8 @@ impl Cluster {
                 remarks: Remarks {
                     own_busy: busy,
                     slack: self.slack,
+                    strain,
+                    stolen: self.stolen.get(&node).copied().unwrap_or(0),
                     cores: self.cores,
                     stalls: self.stalling.contains(&node),
                     ..Remarks::default()

@@ -23,6 +23,8 @@ const SLOW_WITHIN_ITS_SHARE: Millis = 100;
 const WAITS_AFTER: Millis = 1_500;
 /// After it has given a shard away, a store must be slow for this long again.
 const STILL_WAITS_AFTER: Millis = 500;
+/// Calls are about to be refused at this wait, and then wait no longer.
+const MOST_STRAIN: Millis = 500;
 /// One reading stands for no more, so a single pause does not count.
 const LONGEST_READING: Millis = 250;
 /// A shorter spell does not end a calm.
@@ -41,6 +43,7 @@ pub struct Health {
     now: Millis,
     /// In microseconds, over about the last second.
     mean_delay: u64,
+    strain: u64,
     busy: u64,
     slow_for: Millis,
     calm_at: Millis,
@@ -53,7 +56,10 @@ impl Health {
         let mut delays = Vec::from_iter(lanes.iter().map(|lane| lane.delay + lane.queue_wait));
         delays.sort_unstable();
         let delay = raft_delay.max(delays.into_iter().rev().nth(lanes.len() / 2).unwrap_or(0));
-        self.mean_delay = self.mean_delay * (1_000 - elapsed) / 1_000 + delay * elapsed;
+        let harms = delay >= self.limit() && lanes.iter().any(|lane| lane.serves);
+        let smoothed = |mean: u64, new: Millis| mean * (1_000 - elapsed) / 1_000 + new * elapsed;
+        self.mean_delay = smoothed(self.mean_delay, delay);
+        self.strain = smoothed(self.strain, if harms { delay.min(MOST_STRAIN) } else { 0 });
         self.busy = Vitals::mean(lanes, |it| it.busy_permille).into();
         self.slow_for = match delay >= self.limit() {
             true => (self.slow_for + elapsed).min(WAITS_AFTER + HICCUP),
@@ -85,6 +91,16 @@ impl Health {
 
     pub fn delay(&self) -> Millis {
         self.mean_delay / 1_000
+    }
+
+    /// See [`tidewell_control::Remarks::strain`].
+    pub fn strain(&self) -> u16 {
+        (self.strain / 1_000) as u16
+    }
+
+    /// In thousandths.
+    pub fn stolen(&self) -> u16 {
+        (1e3 * self.stolen) as u16
     }
 
     /// Whether work waits now, or has just done so.
@@ -140,6 +156,21 @@ mod tests {
         assert_eq!(run(&mut Health::default(), 9_000, 1, [80, 40]), Some(1_500));
         assert_eq!(run(&mut Health::default(), 9_000, 80, [0, 0]), Some(1_500));
         assert_eq!(run(&mut Health::default(), 9_000, 1, [5_000, 3]), None, "one space is the load");
+    }
+
+    #[test]
+    fn only_long_waits_of_a_node_that_serves_events_are_a_strain() {
+        let strain = |delay, serves| {
+            let mut health = Health::default();
+            for now in (100..10_000).step_by(100) {
+                health.observe(now, 0, &[Vitals { delay, serves, ..Vitals::default() }]);
+            }
+            health.strain()
+        };
+        assert_eq!(
+            [strain(20, true), strain(80, true), strain(3_000, true), strain(80, false)],
+            [0, 79, 499, 0]
+        );
     }
 
     /// How many of eight shards a store keeps that gives one away whenever it asks to, and what it then says.

@@ -346,6 +346,11 @@ impl<R: Runner, S: View + Send + Sync + 'static> Lane<R, S> {
         of_events.max(self.leaders().map_or(0, |mut it| it.admission().longest_wait()))
     }
 
+    /// See [`tidewell_store::Admission::serves`].
+    pub fn serves(&self) -> bool {
+        self.leaders().is_some_and(|mut it| it.admission().serves())
+    }
+
     /// Between rounds, for a test's engine. The next round then starts what is due, however soon it comes.
     pub fn look_ahead(&mut self) -> tidewell_store::Outlook {
         self.tick_at = 0;

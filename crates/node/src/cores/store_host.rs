@@ -370,6 +370,8 @@ impl<E: Engine> StoreHost<E> {
                 remarks: Remarks {
                     stalls: self.replicas.stalls(),
                     slack: self.succession.health.slack(),
+                    strain: self.succession.health.strain(),
+                    stolen: self.succession.health.stolen(),
                     disk_bytes: self.disk_bytes,
                     ..Remarks::default()
                 },

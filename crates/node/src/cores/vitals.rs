@@ -27,17 +27,25 @@ pub struct Vitals {
     pub delay: Millis,
     /// See [`super::lane::Lane::queue_wait`].
     pub queue_wait: Millis,
+    pub serves: bool,
 }
 
 impl Vitals {
     /// The next reading. The shares are of the time since the last.
-    pub fn next(self, at: Millis, [busy, cpu]: [f32; 2], delay: Millis, queue_wait: Millis) -> Self {
+    pub fn next(
+        self,
+        at: Millis,
+        [busy, cpu]: [f32; 2],
+        delay: Millis,
+        queue_wait: Millis,
+        serves: bool,
+    ) -> Self {
         let smooth = |old: u16, share: f32, weight: f32| {
             ((1.0 - weight) * f32::from(old) + weight * 1e3 * share.min(1.0)) as u16
         };
         let (busy_permille, cpu_permille) =
             (smooth(self.busy_permille, busy, 0.2), smooth(self.cpu_permille, cpu, 0.4));
-        Self { at, busy_permille, cpu_permille, delay, queue_wait }
+        Self { at, busy_permille, cpu_permille, delay, queue_wait, serves }
     }
 
     pub fn mean(threads: &[Self], share: fn(&Self) -> u16) -> u16 {

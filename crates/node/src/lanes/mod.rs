@@ -145,8 +145,13 @@ fn drive(
             let mut readings = thread.readings.lock();
             let cpu_before = std::mem::replace(&mut measured_cpu_time, cpu_time);
             let shares = [busy, cpu_time - cpu_before].map(|it| it.div_duration_f32(ended - measured_since));
-            let vitals =
-                readings.0.next(clock.now().mono, shares, delay.as_millis() as Millis, lane.queue_wait());
+            let vitals = readings.0.next(
+                clock.now().mono,
+                shares,
+                delay.as_millis() as Millis,
+                lane.queue_wait(),
+                lane.serves(),
+            );
             (*readings, longest_sleep) = ((vitals, stats), vitals.good_for());
             (measured_since, busy, delay) = (ended, Duration::ZERO, Duration::ZERO);
         }

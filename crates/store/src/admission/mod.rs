@@ -50,6 +50,8 @@ const TRICKLE: Millis = 20;
 const HARMED_AFTER: Millis = 50;
 /// A lane that takes in less weight in about a second is not why the Raft thread is late, and refusing would not help.
 const LIGHT_LOAD: f32 = 256.0;
+/// A lane that takes in this much weight for each call or event is being loaded with documents.
+const WEIGHT_IN_AN_IMPORT: f32 = 64.0;
 const MOST_PASSED_ON: usize = 4_096;
 const LONG_BACKLOG: Micros = 1_000_000;
 
@@ -88,6 +90,8 @@ pub struct Admission {
     excess_went_at: Millis,
     /// The weight of the calls that have gone on, which fades over a second.
     load: f32,
+    /// Their number and that of finished events, which fades likewise.
+    served: f32,
     /// Of usual calls, at the last sweep.
     usual_wait: Millis,
     /// A call has gone on in this round, or an event has finished.
@@ -101,7 +105,8 @@ impl Admission {
     /// Begins a round.
     pub fn update(&mut self, now: Millis) {
         let passed = now.saturating_sub(std::mem::replace(&mut self.now, now));
-        self.load *= 1e3 / (1e3 + passed as f32);
+        let kept = 1e3 / (1e3 + passed as f32);
+        (self.load, self.served) = (kept * self.load, kept * self.served);
         let is_calm = self.surge.is_calm(now);
         self.spare.update(passed, self.window.is_quick() && is_calm);
         let wants_room = self.new_work.has_turns() && !self.gives_way() && !self.spare.is_saturated();
@@ -132,6 +137,11 @@ impl Admission {
     /// Of the clients' calls that wait for the lane.
     pub fn longest_wait(&self) -> Millis {
         self.new_work.longest_wait_for_the_lane(self.now)
+    }
+
+    /// Whether it has lately had events or small calls. An import sends as much as it can, so it waits wherever it goes.
+    pub fn serves(&self) -> bool {
+        self.served * WEIGHT_IN_AN_IMPORT > self.load + 1.0
     }
 
     /// The kernel gives each thread that wants a core the same, though this lane's usual work needs more.
@@ -205,7 +215,7 @@ impl Admission {
             Class::Usual => self.window.on_usual_call(cost),
             Class::Excess => self.excess_went_at = self.now,
         }
-        self.load += weight as f32;
+        (self.load, self.served) = (self.load + weight as f32, self.served + 1.0);
         self.surge.on_admitted(class, self.new_work.waiting);
         self.has_moved = true;
         self.owed = match (self.new_work.waiting[Class::Excess as usize], class) {
@@ -347,6 +357,7 @@ impl Admission {
         let work = account.work();
         self.window.hold(&mut account.held, work);
         if edit.events > 0 {
+            self.served += edit.events as f32;
             self.spare.on_wave(edit.longest_wait.is_some(), edit.timers * account.timer_cost);
             if pending * account.event_cost >= LONG_BACKLOG {
                 self.spare.on_wave_of_a_backlog(edit.events * account.event_cost);
