@@ -144,6 +144,25 @@ test("the demo keeps a title that is refused, drops its alarm for one that arriv
   assert.equal(await client.get("last-issue"), 26);
 });
 
+test("the demo warns before a reload only while an edit is waiting", async (t) => {
+  const [{ demoUrl, client }, open] = [await startDemo(t), await browse(t)];
+  const [page, dialogs] = [await open(demoUrl), [] as string[]];
+  page.on("dialog", (dialog) => dialog.dismiss().then(() => dialogs.push(dialog.type())));
+  await lists(page, 10);
+  await page.route("**/v1/spaces/**", () => {});
+  await page.getByLabel("Title").click();
+  await add(page, "From the tunnel");
+  await sees(page, "Issues", "From the tunnelsaving");
+  await page.evaluate("location.reload()");
+  await eventually("the warning", () => dialogs.length > 0);
+
+  await page.unrouteAll();
+  await sees(page, "Issues", "From the tunnel#");
+  await page.reload();
+  await sees(page, "Issues", "From the tunnel#");
+  assert.deepEqual([dialogs, await client.get("last-issue")], [["beforeunload"], 25]);
+});
+
 test("the search finds an old issue behind many with one of its words, and says when it shows only some", async (t) => {
   const [{ demoUrl, client }, open] = [await startDemo(t), await browse(t)];
   const made = (number: number) => ({

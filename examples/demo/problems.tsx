@@ -8,6 +8,7 @@ type Problem = { key: string; title: string; error: Error };
 
 const PAUSE_MS = 1000;
 
+const pause = () => new Promise((resolve) => setTimeout(resolve, PAUSE_MS));
 const isOpen = (error: unknown) => error instanceof UnavailableError || error instanceof PendingError;
 
 function describe(error: Error): string {
@@ -21,14 +22,21 @@ export function useProblems(): [ReactNode, Save] {
   const dismiss = useCallback((key: string) => setProblems((all) => all.filter((it) => it.key !== key)), []);
   const save: Save = useCallback(
     async (title, call) => {
-      for (const key = crypto.randomUUID(); ; await new Promise((resolve) => setTimeout(resolve, PAUSE_MS))) {
-        try {
-          await call(key).finally(() => dismiss(key));
-          return true;
-        } catch (error) {
-          setProblems((all) => [...all, { key, title, error: error as Error }]);
-          if (!isOpen(error)) return false;
+      // A waiting edit lives only in this page, so the browser asks before it leaves.
+      const warn = (event: Event) => event.preventDefault();
+      addEventListener("beforeunload", warn);
+      try {
+        for (const key = crypto.randomUUID(); ; await pause()) {
+          try {
+            await call(key).finally(() => dismiss(key));
+            return true;
+          } catch (error) {
+            setProblems((all) => [...all, { key, title, error: error as Error }]);
+            if (!isOpen(error)) return false;
+          }
         }
+      } finally {
+        removeEventListener("beforeunload", warn);
       }
     },
     [dismiss],
