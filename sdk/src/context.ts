@@ -53,10 +53,15 @@ export interface ListOptions {
   reverse?: boolean;
 }
 
+/** What a user's token tells programs: the claims that were chosen for its issuer, or given to `signToken`. */
+export type Claims = Readonly<Record<string, unknown>>;
+
 /** A query reads whatever it likes, so it must decide what its caller may see. */
 export interface QueryContext<Config = Untyped> extends Context<Config> {
   /** The user of the caller's token. */
   readonly user: string;
+  /** Empty if the token has none. Like `user`, reading it keeps other users from sharing the run. */
+  readonly claims: Claims;
   /** Ends the run as a refusal: the caller gets the error `rejected`. */
   reject(code: string, data?: unknown): never;
 }
@@ -113,7 +118,7 @@ export interface EventCause {
 
 /** Set by the cluster, so it cannot be forged. */
 export type EventSource =
-  | { readonly kind: "user"; readonly user: string }
+  | { readonly kind: "user"; readonly user: string; readonly claims?: Claims }
   | { readonly kind: "effect"; readonly space: string; readonly program: string; readonly tenant?: number }
   | { readonly kind: "reply" }
   | { readonly kind: "schedule" }

@@ -1,5 +1,6 @@
 // For an application's own server. The signing key must never reach a browser.
 import { SignJWT } from "jose";
+import type { Claims } from "./context.js";
 import { checkedTenant } from "./tenants.js";
 
 export * from "./admin.js";
@@ -24,6 +25,8 @@ export interface Grant {
   tenant?: number;
   /** Handlers see it as `ctx.event.source.user`. */
   user: string;
+  /** Handlers see them as `ctx.event.source.claims`, and queries as `ctx.claims`. Up to 4 KiB as JSON. */
+  claims?: Claims;
   /** A prefix is plain text, so end it with a separator: `read:inbox/7/`. */
   can: readonly Right[];
   /** A token cannot be revoked, so the default is 15 minutes. */
@@ -36,6 +39,7 @@ export async function signToken({
   space,
   tenant,
   user,
+  claims,
   can,
   expiresInSeconds = 900,
 }: Grant): Promise<string> {
@@ -46,7 +50,12 @@ export async function signToken({
   if (!space || !user || !Array.isArray(can)) {
     throw new TypeError("a token needs a `space`, a `user` and an array `can` of rights");
   }
-  return new SignJWT({ space, can, tidewell_tenant: checkedTenant(tenant) || undefined })
+  return new SignJWT({
+    space,
+    can,
+    tidewell_tenant: checkedTenant(tenant) || undefined,
+    tidewell_claims: claims,
+  })
     .setProtectedHeader({ alg: "HS256" })
     .setSubject(user)
     .setIssuedAt()

@@ -25,7 +25,7 @@ use tidewell_model::routing::Route;
 use tidewell_model::run::{Entry, Host, RunOutput, RunSpec, Runner, Step};
 use tidewell_model::storage::HashRange;
 use tidewell_model::wave::{GraphNode, Input, Verdict, Wave, WaveFate};
-use tidewell_model::{CodeHash, DocId, Epoch, HashMap, Json, Message, Name, NodeId, Now, Seq, Text, trail};
+use tidewell_model::{CodeHash, DocId, Epoch, HashMap, Json, Message, Name, NodeId, Now, Seq, trail};
 
 const SPACES: usize = 750;
 const APPROVALS: usize = 7;
@@ -239,7 +239,7 @@ impl Lane {
             program: program.clone(),
             stream: settings.manifest.streams[0].as_str().into(),
             payload: Json::NULL,
-            source: Source::User { user: Text::default() },
+            source: Source::User { user: Default::default() },
             key: None,
             accepted_at: now.wall,
             doubt: Default::default(),

@@ -53,6 +53,12 @@ impl Size for Text {
     }
 }
 
+impl Size for tidewell_model::User {
+    fn size(&self) -> usize {
+        self.len() + self.bytes_of_claims()
+    }
+}
+
 impl Size for String {
     fn size(&self) -> usize {
         self.len()
@@ -150,7 +156,7 @@ impl Size for Handled {
 
 impl Size for Event {
     fn size(&self) -> usize {
-        RECORD + self.payload.size() + self.reply_to.size()
+        RECORD + self.payload.size() + self.reply_to.size() + self.source.bytes_of_claims()
     }
 }
 

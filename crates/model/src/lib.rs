@@ -22,6 +22,7 @@ pub use json::Json;
 pub use message::Message;
 pub use space::cause::{Cause, ShortCause, ShownCause};
 pub use space::leadership::{Epoch, Leadership};
+pub use space::user::User;
 pub use time::{Doubt, Millis, Now, Proven, UnixMs};
 
 /// Seeded at random, because users choose the keys. A core must never act on its iteration order.

@@ -45,6 +45,7 @@ function checkBody(body) {
 const askEvent = host(Call.Event);
 const askTime = host(Call.Now);
 const askUser = host(Call.User);
+const askClaims = host(Call.Claims);
 const get = host(Call.Get, "get");
 const getMany = host(Call.GetMany);
 const list = host(Call.List);
@@ -82,6 +83,9 @@ const ctx = {
   },
   get user() {
     return askUser();
+  },
+  get claims() {
+    return askClaims();
   },
   // As callbacks these also get an index and a whole array, which must not be copied to the host.
   get,

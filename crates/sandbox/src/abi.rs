@@ -139,6 +139,7 @@ numbered! {
         Config,
         Event,
         User,
+        Claims,
         Get,
         GetMany,
         List,

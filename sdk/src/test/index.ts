@@ -2,6 +2,7 @@
 /// <reference lib="esnext.disposable" preserve="true" />
 // The real engine for a project's own tests, with a fake time and a fake outside world.
 import { Client } from "../client.js";
+import type { Claims } from "../context.js";
 import { TidewellError } from "../errors.js";
 import { stringify } from "../json.js";
 import { checkedName } from "../names.js";
@@ -22,6 +23,13 @@ export interface DeliverOptions {
   id?: string;
   /** Such as `x-github-event`. `content-type` is `application/json` by default. */
   headers?: Record<string, string>;
+}
+
+export interface UserOptions {
+  /** The default is `read`, `write`, `post` and `query`. */
+  can?: readonly Right[];
+  /** What handlers and queries see of the user, as from an identity provider. */
+  claims?: Claims;
 }
 
 const USERS_RIGHTS: readonly Right[] = ["read", "write", "post", "query"];
@@ -76,11 +84,11 @@ class TestCluster {
   }
 
   /** A user's client. The first for a space, or since its deletion, gives it the programs. */
-  client(space: string, user = "test", { can = USERS_RIGHTS }: { can?: readonly Right[] } = {}): Client {
+  client(space: string, user = "test", { can = USERS_RIGHTS, claims }: UserOptions = {}): Client {
     if (!user || typeof user !== "string") throw new TypeError("a client's `user` must be a name");
     // The engine signs it, since a runner may have replaced `Date` or `Uint8Array` here.
     const token = this.#open(space).then((tenant) =>
-      this.#engine.ask({ sign: { space, tenant, user, can } }),
+      this.#engine.ask({ sign: { space, tenant, user, can, claims } }),
     );
     // The client's first call reports it.
     token.catch(() => {});

@@ -38,7 +38,7 @@ pub struct Options {
 enum Order {
     Start(Setup),
     Open { space: Name, opened_for: Option<Tenant> },
-    Sign { space: Name, tenant: Tenant, user: String, can: Value },
+    Sign { space: Name, tenant: Tenant, user: String, can: Value, claims: Option<Value> },
     Advance { ms: Millis, timeout_ms: Millis },
     Deliver(Sample),
     Interrupt,
@@ -104,10 +104,12 @@ impl Session {
             Order::Advance { ms, timeout_ms } => {
                 return Ok(json!(engine.time().advance(ms, Duration::from_millis(timeout_ms))));
             }
-            Order::Sign { space, tenant, user, can } => {
+            Order::Sign { space, tenant, user, can, claims: shown } => {
                 let claims =
                     Claims::user(space, &user, serde_json::from_value(can)?, signing::expiry(TOKEN_LIFE)?);
                 let claims = claims.map_err(anyhow::Error::msg)?.issued_at(signing::this_second()?);
+                let shown = shown.as_ref().map(serde_json::value::to_raw_value).transpose()?;
+                let claims = claims.showing(shown).map_err(anyhow::Error::msg)?;
                 return Ok(engine.token_key().sign(&claims.for_tenant(tenant)).into());
             }
             Order::Open { space, opened_for } => {

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use tidewell_model::request::{QueryCall, Selection};
-use tidewell_model::{HashMap, Text, mark};
+use tidewell_model::{HashMap, User, mark};
 
 use super::Reads;
 use crate::cache::{JobId, Reader};
@@ -20,7 +20,7 @@ use crate::watches::topics::{Question, question_of};
 const READS_COPIED: usize = 20_000;
 
 #[derive(Default)]
-pub struct EqualCalls(HashMap<Question, BTreeSet<(Text, JobId)>>);
+pub struct EqualCalls(HashMap<Question, BTreeSet<(User, JobId)>>);
 
 fn call_of(query: &Query) -> Option<&QueryCall> {
     if let (Selection::Query(call), None) = (&query.selection, query.watch()) { Some(call) } else { None }

@@ -10,7 +10,7 @@ use tidewell_model::request::{QueryCall, Refusal, Response};
 use tidewell_model::subscription::{
     Digest, Order, Pushed, QueryResult, Results, SubscriptionId, WINDOW_BYTES, WatchId, digest,
 };
-use tidewell_model::{ApiError, ErrorCode, Message, Millis, NodeId, Seq, Text, mark};
+use tidewell_model::{ApiError, ErrorCode, Message, Millis, NodeId, Seq, User, mark};
 
 use super::Watches;
 use super::topics::Member;
@@ -28,7 +28,7 @@ const WATCH_BYTES: usize = 256;
 
 struct Watcher {
     topic: TopicId,
-    user: Text,
+    user: User,
     /// It takes no older result.
     min_seq: Seq,
     /// Of the last result that it was given since it asked.
@@ -186,7 +186,7 @@ impl Watches {
 
     /// Gives a committed result to those whom it is for, unless they have it.
     pub(super) fn publish(&mut self, now: Millis, topic: TopicId, result: QueryResult, is_personal: bool) {
-        let is_another = |member, user: &Text| self.subscriptions.watcher(member).user != *user;
+        let is_another = |member, user: &User| self.subscriptions.watcher(member).user != *user;
         for member in self.topics.regroup(topic, is_personal, is_another) {
             let watcher = self.subscriptions.watcher(member);
             let call = QueryCall { user: watcher.user.clone(), ..self.topics.call_of(topic).clone() };

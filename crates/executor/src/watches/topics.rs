@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_model::request::QueryCall;
 use tidewell_model::subscription::WatchId;
-use tidewell_model::{HashMap, Json, Millis, Name, NodeId, Seq, Text, mark};
+use tidewell_model::{HashMap, Json, Millis, Name, NodeId, Seq, User, mark};
 
 use crate::ids::TopicId;
 use crate::size::Size;
@@ -46,7 +46,7 @@ struct Topic {
 /// The topics that differ only in their user.
 #[derive(Default)]
 struct Family {
-    by_user: BTreeMap<Text, TopicId>,
+    by_user: BTreeMap<User, TopicId>,
     /// It has all of the family's members.
     shared: Option<TopicId>,
 }
@@ -177,7 +177,7 @@ impl Topics {
         &mut self,
         id: TopicId,
         is_personal: bool,
-        mut is_another: impl FnMut(Member, &Text) -> bool,
+        mut is_another: impl FnMut(Member, &User) -> bool,
     ) -> Vec<Member> {
         let Some(topic) = self.all.get(&id) else { return Vec::new() };
         let family = self.families.get_mut(&question_of(&topic.call)).expect("a topic has a family");

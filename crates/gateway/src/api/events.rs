@@ -42,7 +42,7 @@ pub async fn post(scope: &Scope<'_>, program: &str, stream: &str, body: &mut Upl
     let payload = parse_payload(text)?;
 
     let until = wait.map(|wait| Instant::now() + wait);
-    let user = scope.claims.user_name().clone();
+    let user = scope.claims.caller();
     let wait = millis(wait.unwrap_or_default().min(FIRST_SLICE));
     let cause = scope.headers.traceparent.get().ok().flatten().map_or(Cause::NONE, Cause::traced);
     let ticket = RequestTag::new(scope.space.space_hash(), &user, key.as_deref());

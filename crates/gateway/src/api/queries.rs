@@ -22,7 +22,7 @@ pub async fn ask(scope: &Scope<'_>, program: &str, query: &str, body: &mut Uploa
     let (program, name) = (name(program)?, name(query)?);
     require_query(scope.claims, &program, &name)?;
     let args = parse_arguments(&body.read("the arguments", limits::PAYLOAD_BYTES).await?)?;
-    let call = QueryCall { program, name, args, user: scope.claims.user_name().clone() };
+    let call = QueryCall { program, name, args, user: scope.claims.caller() };
     let mut docs = scope.select(Selection::Query(Box::new(call))).await?;
     let seq = docs.seq;
     Ok(match docs.docs.pop().and_then(|(_, found)| found).ok_or_else(wrong_response)?.value {

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 use tidewell_model::cluster::ClusterId;
 use tidewell_model::ids::excerpt;
 use tidewell_model::message::Issued;
-use tidewell_model::{ApiError, ErrorCode, Name, Now, Proven, Tenant, Text, UnixMs, limits};
+use tidewell_model::{ApiError, ErrorCode, Json, Name, Now, Proven, Tenant, Text, UnixMs, User, limits};
 
 use super::{Right, Rights};
 
@@ -16,6 +17,8 @@ use super::{Right, Rights};
 const ADMIN_USER: &str = "@admin";
 /// In seconds this is after the year 5000, and in milliseconds it is in 1973.
 const LAST_SECOND: f64 = 1e11;
+/// Of the claims that programs see, as JSON. Each event carries them until it has run.
+const SHOWN_BYTES: usize = 4 << 10;
 
 /// Signs and checks tokens. The cluster's secret cannot be found from it, so an application's server
 /// may hold it without being able to pose as a node.
@@ -71,8 +74,13 @@ impl TokenKey {
         let claims = opened.map(|data| data.claims).map_err(|error| {
             unauthorized(format!("the token is not valid: {}", excerpt(&error.to_string())))
         })?;
-        claims.check_form().map_err(|cause| unauthorized(format!("the token is not valid: {cause}")))?;
-        Ok(Claims { has_own_key, ..claims })
+        if claims.shown.is_some() && cluster.is_none() {
+            let message = "`tidewell_claims` needs the cluster's version 6: run `tidewell cluster finalize`";
+            return Err(unauthorized(message));
+        }
+        Claims { has_own_key, ..claims }
+            .checked()
+            .map_err(|cause| unauthorized(format!("the token is not valid: {cause}")))
     }
 
     fn signer_of(&self, token: &[u8]) -> Result<DecodingKey, ApiError> {
@@ -119,6 +127,11 @@ pub struct Claims {
     nbf: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     iat: Option<serde_json::Number>,
+    #[serde(rename = "tidewell_claims", skip_serializing_if = "Option::is_none")]
+    shown: Option<Box<RawValue>>,
+    /// `sub` with `shown`, once those are checked.
+    #[serde(skip)]
+    caller: Option<User>,
     /// It is signed with [`TokenKey::of_cluster`].
     #[serde(skip)]
     has_own_key: bool,
@@ -126,34 +139,41 @@ pub struct Claims {
 
 impl Claims {
     pub fn admin(expires_at_s: u64) -> Self {
-        let exp = expires_at_s.into();
         Self {
             sub: ADMIN_USER.into(),
             admin: true,
             space: None,
             tenant: None,
             can: Rights::default(),
-            exp,
+            exp: expires_at_s.into(),
             nbf: None,
             iat: None,
+            shown: None,
+            caller: None,
             has_own_key: false,
         }
     }
 
     pub fn user(space: Name, user: &str, can: Rights, expires_at_s: u64) -> Result<Self, String> {
-        let exp = expires_at_s.into();
-        let claims = Self {
-            sub: user.into(),
-            admin: false,
-            space: Some(space),
-            tenant: None,
-            can,
-            exp,
-            nbf: None,
-            iat: None,
-            has_own_key: false,
-        };
+        let claims =
+            Self { sub: user.into(), admin: false, space: Some(space), can, ..Self::admin(expires_at_s) };
         claims.check_form().map(|()| claims)
+    }
+
+    /// With a JSON object that handlers and queries see.
+    pub fn showing(self, shown: Option<Box<RawValue>>) -> Result<Self, String> {
+        Self { shown, ..self }.checked()
+    }
+
+    fn checked(self) -> Result<Self, String> {
+        self.check_form()?;
+        let Some(shown) = &self.shown else { return Ok(self) };
+        let shown = Json::parse(shown.get().as_bytes(), "the object of claims for programs", SHOWN_BYTES)
+            .map_err(|error| error.message)?;
+        if !shown.as_bytes().starts_with(b"{") {
+            return Err("the claims for programs must be an object".into());
+        }
+        Ok(Self { caller: Some(User::with_claims(self.sub.clone(), &shown)), ..self })
     }
 
     /// What a token says of itself, for a client that has no key to check it with.
@@ -249,6 +269,11 @@ impl Claims {
 
     pub(crate) fn user_name(&self) -> &Text {
         &self.sub
+    }
+
+    /// The user as programs see it.
+    pub(crate) fn caller(&self) -> User {
+        self.caller.clone().unwrap_or_else(|| self.sub.clone().into())
     }
 
     pub(crate) fn require_admin(&self) -> Result<(), ApiError> {

@@ -96,12 +96,15 @@ impl Watched {
     fn admit(&mut self, claims: &Claims) -> Result<(), ApiError> {
         match &self.subject {
             Subject::Targets(targets) => require_rights(claims, &self.space, targets)?,
-            Subject::Query(call) if call.user != *claims.user_name() => {
+            Subject::Query(call) if call.user.name() != claims.user_name() => {
                 return Err(ApiError::new(ErrorCode::Forbidden, "the query is watched for another user"));
             }
             Subject::Query(call) => {
                 claims.require_space(&self.space)?;
                 require_query(claims, &call.program, &call.name)?;
+                if call.user != claims.caller() {
+                    return Err(crate::calls::unavailable("the user's claims have changed, so watch again"));
+                }
             }
         }
         self.unchecked = claims.issued();
@@ -221,7 +224,7 @@ impl<'a> Session<'a> {
                 self.start_watch(id, &claims.clone(), tenant, space, Subject::Targets(targets))
             }
             (Ok(Wish::WatchQuery(space, mut call, tenant)), Some(claims)) => {
-                call.user = claims.user_name().clone();
+                call.user = claims.caller();
                 self.start_watch(id, &claims.clone(), tenant, space, Subject::Query(call))
             }
             (Err(error), _) => Err(error),

@@ -223,7 +223,7 @@ fn wish(fields: Fields<'_>, keep: impl FnOnce(&[u8]) -> Bytes) -> Result<Wish, A
                         )));
                     }
                     let (program, name) = (Name::new(&program)?, Name::new(&name)?);
-                    let call = QueryCall { program, name, args, user: Text::default() };
+                    let call = QueryCall { program, name, args, user: Default::default() };
                     Ok(Wish::WatchQuery(space, Box::new(call), fields.tenant))
                 }
                 _ => Err(bad_request(

@@ -19,7 +19,9 @@ use crate::subscription::Pushed;
 use crate::usage;
 use crate::watch::{Position, Target};
 use crate::wave::{GraphNode, IdRange, Wave};
-use crate::{ApiError, Cause, CodeHash, DocId, Epoch, Json, Millis, Name, NodeId, Seq, Tenant, Text, UnixMs};
+use crate::{
+    ApiError, Cause, CodeHash, DocId, Epoch, Json, Millis, Name, NodeId, Seq, Tenant, Text, UnixMs, User,
+};
 
 /// A request to the leader of a space's shard. Each says which [`Response`] it gets.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,7 +31,7 @@ pub enum Request {
         program: Name,
         stream: Name,
         payload: Json,
-        user: Text,
+        user: User,
         key: Option<Text>,
         wait: Millis,
         cause: Cause,
@@ -257,7 +259,7 @@ pub struct QueryCall {
     pub program: Name,
     pub name: Name,
     pub args: Json,
-    pub user: Text,
+    pub user: User,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

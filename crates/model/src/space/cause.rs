@@ -139,13 +139,13 @@ impl Cause {
 
 impl Event {
     pub fn poster(&self) -> Option<Text> {
-        if let Source::User { user } = &self.source { Some(user.clone()) } else { None }
+        if let Source::User { user } = &self.source { Some(user.name().clone()) } else { None }
     }
 
     /// Whose post or write has begun its chain.
     pub fn user(&self) -> Option<&Text> {
         if let Source::User { user } = &self.source {
-            Some(user)
+            Some(user.name())
         } else {
             self.cause.0.as_ref()?.user.as_ref()
         }

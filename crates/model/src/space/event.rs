@@ -9,7 +9,7 @@ use crate::error::{ApiError, ErrorCode};
 use crate::hops::Hops;
 use crate::ids::excerpt;
 use crate::outbox::RowPlace;
-use crate::{Cause, DocId, Doubt, EventError, Json, Leadership, Name, Seq, Tenant, Text, UnixMs};
+use crate::{Cause, DocId, Doubt, EventError, Json, Leadership, Name, Seq, Tenant, Text, UnixMs, User};
 
 /// Names an event for good, through retries and rollbacks. It also seeds the event's random numbers.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -60,7 +60,7 @@ impl FromStr for EventId {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Source {
     User {
-        user: Text,
+        user: User,
     },
     Effect {
         space: Name,
@@ -96,6 +96,10 @@ impl Source {
             Self::EffectOfTenant(sender) => Some((&sender.0, sender.1, &sender.2)),
             _ => None,
         }
+    }
+
+    pub fn bytes_of_claims(&self) -> usize {
+        if let Self::User { user } = self { user.bytes_of_claims() } else { 0 }
     }
 
     pub fn is_change(&self) -> bool {

@@ -15,3 +15,4 @@ pub mod outbox;
 pub mod program;
 pub mod schedule;
 pub mod triggers;
+pub mod user;

@@ -51,12 +51,17 @@ impl<'de> de::Deserializer<'de> for &mut Sampler {
         deserialize_any => visit_u64(300),
         deserialize_str => visit_str("a"),
         deserialize_string => visit_str("a"),
-        deserialize_bytes => visit_bytes(b"1"),
         deserialize_byte_buf => visit_bytes(b"1"),
         deserialize_unit => visit_unit(),
     }
 
     serde::forward_to_deserialize_any!(u16 u32 u64 u128 i16 i32 i64 i128 f32 f64 char unit_struct identifier ignored_any);
+
+    fn deserialize_bytes<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        // A user was text in version 5, so it gets the sample of that.
+        let is_user = type_name::<V::Value>() == type_name::<tidewell_model::User>();
+        visitor.visit_bytes(if is_user { b"a" } else { b"1" })
+    }
 
     fn is_human_readable(&self) -> bool {
         false

@@ -51,6 +51,8 @@ pub fn describe(event: &Event, confined_in: Option<&tidewell_model::Name>) -> Js
     enum ShownSource<'a> {
         User {
             user: &'a str,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            claims: Option<Json>,
         },
         Effect {
             space: &'a str,
@@ -72,7 +74,7 @@ pub fn describe(event: &Event, confined_in: Option<&tidewell_model::Name>) -> Js
         attempt: event.attempt,
         cause: event.cause_as_seen(confined_in),
         source: match &event.source {
-            Source::User { user } => ShownSource::User { user },
+            Source::User { user } => ShownSource::User { user, claims: user.claims() },
             Source::Effect { space, program } => ShownSource::Effect { space, program, tenant: None },
             Source::EffectOfTenant(sender) => {
                 let (space, tenant, program) = &**sender;

@@ -200,6 +200,13 @@ impl Run {
                     reply.string(&call.user);
                 }
             }
+            Call::Claims => {
+                if let Task::Query(call) = &self.job.task {
+                    self.mailbox.lock().host().note_user_read();
+                    let claims = call.user.claims().unwrap_or(Json::from_compact("{}"));
+                    put_json(reply, &claims, &mut self.views)?
+                }
+            }
             Call::Get => self.get(args, reply)?,
             Call::GetMany => self.get_many(args, reply)?,
             Call::List => self.list(args, reply)?,

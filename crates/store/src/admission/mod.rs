@@ -430,7 +430,7 @@ impl Arrival {
 
     fn ticket(&self) -> Option<RequestTag> {
         let (user, key) = match &self.request {
-            Request::Post { user, key, .. } => (user, key),
+            Request::Post { user, key, .. } => (user.name(), key),
             Request::Commit(commit) => (&commit.user, &commit.key),
             _ => return None,
         };

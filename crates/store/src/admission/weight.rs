@@ -6,7 +6,7 @@ use tidewell_model::request::Request;
 pub fn weight_of(request: &Request) -> usize {
     let size = |value: &Option<Json>| value.as_ref().map_or(0, Json::byte_len);
     let (rows, bytes) = match request {
-        Request::Post { payload, .. } => (0, payload.byte_len()),
+        Request::Post { payload, user, .. } => (0, payload.byte_len() + user.bytes_of_claims()),
         Request::Hook(delivery) => (0, delivery.body.len()),
         Request::Commit(commit) => (
             commit.expect.len() + commit.writes.len(),

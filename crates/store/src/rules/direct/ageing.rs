@@ -31,7 +31,12 @@ impl Edit<'_, part::Ageing> {
             last.wrapping_mul(0x9e37_79b9) as u32
         ));
         let claim = KeyClaim::of_post(&user, &format!("{}-{key}", self.space()).into(), name, name, &reply);
-        let event = self.new_event(name.clone(), name.as_str().into(), reply.clone(), Source::User { user });
+        let event = self.new_event(
+            name.clone(),
+            name.as_str().into(),
+            reply.clone(),
+            Source::User { user: user.into() },
+        );
         let answer = FirstAnswer::Posted(event.seq, self.setting.leadership);
         self.keys().keep_first_answer(Some(claim), answer);
         let commit_seq = self.next_seq();

@@ -2,7 +2,7 @@
 
 use tidewell_model::event::{EventId, EventStatus, Source};
 use tidewell_model::program::check_open_to_clients;
-use tidewell_model::{ApiError, Cause, ErrorCode, Json, Leadership, Name, Text, mark};
+use tidewell_model::{ApiError, Cause, ErrorCode, Json, Leadership, Name, Text, User, mark};
 
 use super::idempotency::KeyClaim;
 use crate::format::rows::{FirstAnswer, STAMPED_KEYS};
@@ -14,7 +14,7 @@ pub struct Post {
     pub program: Name,
     pub stream: Name,
     pub payload: Json,
-    pub user: Text,
+    pub user: User,
     pub key: Option<Text>,
     pub cause: Cause,
 }

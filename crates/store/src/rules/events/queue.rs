@@ -30,7 +30,10 @@ pub(in crate::rules) fn is_for_a_row(failure: &Failure) -> bool {
 /// About how much memory an event takes.
 pub fn event_weight(event: &Event) -> usize {
     let context = event.reply_to.as_ref().and_then(|reply_to| reply_to.context.as_ref());
-    size_of::<Event>() + event.payload.byte_len() + context.map_or(0, Json::byte_len)
+    size_of::<Event>()
+        + event.payload.byte_len()
+        + event.source.bytes_of_claims()
+        + context.map_or(0, Json::byte_len)
 }
 
 /// Decodes a queued event. A malformed one must not hold up those behind it, so it is replaced by a
