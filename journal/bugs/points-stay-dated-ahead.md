@@ -1,10 +1,5 @@
-# Points stay dated ahead
 
-**Found by** [the recorder](../checking-0-6.md), with seed 54114 and separate executors. It is not fixed.
+**Fix.** The count is needed only where the place's clock has leapt with the others. Elsewhere that clock shows that the last point had been written by now, which proves its date wrong.
+A place whose clock is slow would prove that of right dates too, after the cluster has gone back. So its reading is first corrected by the last point that is not in question.
 
-**How it showed.** One of three machines was down, and another's clock was 40 s ahead. A `backup --follow` that started then took the latest possible time, as the manual says.
-The recorder restarted the command every few seconds. For 24 s after the clock had been set right, each new point was still dated just after the last, up to 32 s ahead. The manual says that such points get the time at which that showed.
-
-**Likely cause,** from reading alone. `take_back_leap` leaves the dates if the points cannot all have been taken since the last sound one, at two for each interval. Each start takes a point at once, so there were more.
-
-**Effect.** `restore --at` takes an older point than it could, and never a later one.
+**Test.** `points_that_were_dated_ahead_are_set_right_however_often_the_command_has_started`, and `points_keep_their_dates_if_the_cluster_has_gone_back`.

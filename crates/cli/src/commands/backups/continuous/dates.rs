@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use tidewell_model::{Doubt, UnixMs};
 
 use super::points::{self, Point};
@@ -55,26 +55,25 @@ impl Ages {
 
 /// Gives the points that were dated by a clock that was ahead the moments up to `now`. Says whether it has.
 ///
-/// If they cannot all have been taken since the point before them, it is `now` that is behind, and they stay.
-/// If there is no such point, the place's clock must agree that the first and the last were written by `now`.
+/// It may be `now` that is behind. So they stay, unless the place's clock says that they had been written by then, or
+/// they are so few that they can all have been taken since the point before them.
 pub fn take_back_leap(archive: &Archive, last: u64, now: Timestamp, every: Duration) -> Result<bool> {
     let mut numbers = points::numbers(archive)?;
     numbers.retain(|&number| number <= last);
+    let Some((&oldest, &newest)) = numbers.first().zip(numbers.last()) else { return Ok(false) };
     let before = points::last_sound(archive, &numbers, now)?;
     let first = before.as_ref().map_or(0, |it| it.number) + 1;
+    let written_at = |number| archive.written_at(&points::name_of(number));
     let is_behind = match before {
-        Some(before) => {
+        Some(Point { number, taken_at, .. }) => {
             // A command that starts takes a point at once, so some steps are shorter.
             let (step, steps) = ((every / 2).max(Duration::from_millis(1)), u32::try_from(last + 2 - first)?);
-            now.duration_since(before.taken_at).unsigned_abs() < step.saturating_mul(steps)
+            // The point before them shows whether the place's clock is slow.
+            let slow_by = taken_at.duration_since(written_at(number)?).max(SignedDuration::ZERO);
+            now.duration_since(taken_at).unsigned_abs() < step.saturating_mul(steps)
+                && written_at(newest)? + slow_by > now
         }
-        None => match numbers.first().zip(numbers.last()) {
-            Some((&oldest, &newest)) => {
-                let written_at = |number| archive.written_at(&points::name_of(number));
-                written_at(oldest)?.max(written_at(newest)?) > now
-            }
-            None => true,
-        },
+        None => written_at(oldest)?.max(written_at(newest)?) > now,
     };
     if is_behind {
         return Ok(false);
@@ -110,6 +109,45 @@ mod tests {
             clock.time_of_cut(start, time - 20_000, Doubt::NONE);
             assert_eq!(clock.time_of_cut(start + Duration::from_secs(20), reading, doubt), time);
         }
+    }
+
+    /// Points by their dates and the times at which the place has stored them. Returns their dates after `now`.
+    fn dates_at(now: i64, points: &[(i64, i64)]) -> Vec<i64> {
+        let (folder, time) =
+            (tempfile::tempdir().unwrap(), |at| Timestamp::from_second(1_000_000 + at).unwrap());
+        let archive = Archive::create(folder.path().to_str().unwrap()).unwrap();
+        for (number, &(dated, stored)) in (1..).zip(points) {
+            let (taken_at, (layers, merging, shards, given_up)) = (time(dated), Default::default());
+            let point =
+                Point { number, id: 0, taken_at, layers, based_at: taken_at, merging, shards, given_up };
+            point.write(&archive).unwrap();
+            let file = std::fs::File::open(folder.path().join(points::name_of(number))).unwrap();
+            file.set_modified(std::time::UNIX_EPOCH + time(stored).as_duration().unsigned_abs()).unwrap();
+        }
+        let last = points.len() as u64;
+        take_back_leap(&archive, last, time(now), Duration::from_secs(20)).unwrap();
+        let date = |number| Point::read(&archive, number).unwrap().taken_at.duration_since(time(0));
+        (1..=last).map(|number| date(number).as_secs_f64().round() as i64).collect()
+    }
+
+    #[test]
+    fn points_that_were_dated_ahead_are_set_right_however_often_the_command_has_started() {
+        assert_eq!(dates_at(12, &[(0, 0), (43, 3), (44, 6), (45, 9)]), [0, 12, 12, 12]);
+        assert_eq!(dates_at(12, &[(43, 3), (44, 6), (45, 9)]), [12, 12, 12]);
+        assert_eq!(
+            dates_at(60, &[(0, 0), (920, 920), (940, 940)]),
+            [0, 60, 60],
+            "the place's clock has leapt too"
+        );
+    }
+
+    #[test]
+    fn points_keep_their_dates_if_the_cluster_has_gone_back() {
+        for place_ahead in [0, -3_600, 3_600] {
+            let points = [0, 20, 40, 60].map(|at| (at, at + place_ahead));
+            assert_eq!(dates_at(12, &points), [0, 20, 40, 60], "{place_ahead}");
+        }
+        assert_eq!(dates_at(12, &[(0, 70), (20, 70), (40, 70)]), [0, 20, 40], "they have been copied");
     }
 
     #[test]
