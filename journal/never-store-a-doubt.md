@@ -11,7 +11,7 @@ The first carried a doubt of 2,155 ms, and the repair made a late cancel count. 
 
 1. A node knows the time if a proof is at most 400 ms wide, if most clocks back its time to 400 ms, or if none has contradicted it since. A jump of its own clock by over 400 ms ends that.
 2. Without a time, a leader accepts no event, fires nothing and starts no schedule. Its other entries claim no time, so plain writes go on.
-3. No copy stores an entry that claims a time until a witness agrees to 500 ms, in both directions.
+3. No copy stores an entry that claims a time until a witness agrees. The time may be 900 ms behind the witness's, and 100 ms ahead. At first that was 500 ms both ways: see [one window for all links](#one-window-for-all-links).
 4. Stamps are final. `Date.now()` is the stamp. A cancel counts if it precedes the timer's marker, and its stamp is not after the timer's stamp plus its delay.
 
 With one wrong clock, the leader or its witness is right. The node's limit is below the witness's, so two clocks that drift apart make a leader refuse before they make it step down.
@@ -47,7 +47,7 @@ A store echoes any index, so the question carries its own time there, and 0.5.0'
 It agrees with the question's time, and the entry is stored. Or no time between question and arrival explains it, and the leader steps down after an election timeout. Or it is merely late, which counts for nothing.
 A starved follower with a right clock gives only the first and the last.
 
-**Slow links** give only the last, for ever. No witness can both pass them and see every suspend. Take a right leader whose appends need 1.2 s and whose answers need none,
+**Slow links** gave only the last, for ever. This is how they were first served. No witness can both pass them and see every suspend. Take a right leader whose appends need 1.2 s and whose answers need none,
 and one that has missed 1.2 s, whose appends need none and whose answers need 1.2 s. Every reading on both machines is the same. So a late answer is taken at its word, but only at a beat,
 only for an entry that has been asked about for a whole such round trip, and never after an answer that contradicted it. Answers that were held back and come all at once end with a recent one, which decides.
 On such a link every commit then took three round trips where 0.5.0 took one. At 750 ms each way, that outlasted the gateway's 5 s: 60 of 72 posts to three real nodes got 503.
@@ -66,7 +66,37 @@ At first any such answer passed, so a way back of 1.6 s hid a suspend of 2 s. No
 
 A link that takes over 900 ms both ways now commits no event. No new leader could ever serve over one, since it steps down when no quorum answers within 1.8 s.
 The node's own comparison stands in for referees only if its answers are as prompt, since it could hide the same suspend.
-A timer is set by one reading and fired by another. It can be 1.4 s early in theory, if one clock is first 900 ms behind and later 500 ms ahead, each time behind a link that is slow by as much in the direction that hides it.
+
+## One window for all links
+
+A review found four faults in the above. Each got a test in `replica/tests/simulation/clocks.rs` that failed first.
+
+| Fault | Cause | Now |
+|---|---|---|
+| A stamp that was 2 s ahead was stored, if a right one followed within 900 ms | Claims were folded to their least origin, within an entry and across waiting ones. That dated from when only a clock that is behind was feared. | A claim keeps both ends. A follower checks by itself only if they are within 50 ms, and the leader judges both. |
+| After each quiet spell, a slow link needed three round trips again | The leeway lapsed after 500 ms without an answer, and a quiet shard asks nothing. | Every append has the whole leeway. |
+| A timer could be 1.4 s early | It was set 900 ms behind and fired 500 ms ahead. | No entry is stored over 100 ms before its time. |
+| An entry with too few referees blocked plain writes for good | The leader stepped down only if the cluster's time refuted it, and an unknown time refutes nothing. | It steps down after 4.5 s, whatever the reason. |
+
+A timer's error is the sum of two bounds, and slow links need 900 ms for one of them. So the other had to shrink.
+
+| To keep the second | Verdict |
+|---|---|
+| Fire every timer 400 ms late | Everybody pays for a case that needs a wrong clock and a slow link. |
+| Mark the stamps that were slowly witnessed | That stores a doubt, and the mark comes after the entry. |
+| A second bound in the append, for entries that fire | A new message, so it waits for `finalize`, and the leeway stays. |
+| **Move the window: from 900 ms behind to 100 ms ahead, always** | Built. An append names the window's middle, so 0.5.0's followers check it too. |
+
+Learning which links are slow is deleted, with its cap and its questions at every beat. A link of up to 875 ms each way commits in one round trip from its first entry.
+The price is that a missed suspend of 500 to 900 ms now passes on a fast link too. The stamp is then still within its second.
+
+A time that is 100 to 500 ms ahead is waited out, and costs no leadership. That wait would hit every commit while two clocks of three are left and differ by 300 ms.
+So where clocks differ and none is outvoted, all nodes stamp by the slowest one that backs their time. Each still witnesses by its own: a right witness that followed a slow clock would let that one be 1.3 s behind.
+
+A node's own comparison stands in for referees only if its latest possible time is within the same 900 ms. Before, its two slacks added up to 1.5 s.
+
+Links that take over 900 ms both ways still commit no event, where 0.5.0's leader went on if it had been elected before they slowed. The two runs above that read the same prove that it cannot be otherwise, unless stamps are made later by the link's delay.
+A node could take that delay only from slow answers, and an overload gives those too. Its stamps would then be ahead, and prompt witnesses would depose it.
 
 ## Two wrong clocks of five
 

@@ -175,7 +175,7 @@ pub(crate) struct Append {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Check {
-    /// What it was when the append was sent, by the clock that stamped the entries.
+    /// What the receiver's clock should roughly show, by the clock that stamped the entries.
     pub time: UnixMs,
     /// They may be stored only on the leader's word.
     pub awaits_word: bool,

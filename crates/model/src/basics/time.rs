@@ -141,7 +141,7 @@ pub enum Proven {
 
 impl Doubt {
     pub const NONE: Self = Self { earlier: 0, later: 0, proven: Proven::Both, is_unanimous: false };
-    /// A timer is set by one reading and fired by another, so it can be early by twice this.
+    /// A reading that is this near to the right time counts as right.
     pub const SLACK: Millis = 500;
     /// Two clocks agree while they are no further apart than this.
     pub const TOLERANCE: Millis = 2 * Self::SLACK;

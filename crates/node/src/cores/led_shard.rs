@@ -116,7 +116,7 @@ impl LedShard {
         if self.pending.open_bytes() > 0 || self.rules.has_open_edits() {
             if let Some(stamp) = now.stamp() {
                 let origin = stamp as i64 - now.moment.ms as i64;
-                self.claim = Some(Claim { origin, needs_referees }.and(self.claim));
+                self.claim = Some(Claim::new(origin, needs_referees).and(self.claim));
             }
             self.written_at.get_or_insert(now.mono);
         }

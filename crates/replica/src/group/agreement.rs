@@ -4,20 +4,18 @@
 //! entries take it to be as it leaves. A follower echoes what its own clock shows, and stores them if that agrees. The
 //! leader stores them on the echo: if it did so at once, it could crash, be elected again, and commit them unchecked.
 //!
-//! A late append looks like a slow clock, so the follower keeps it. The leader then asks at each beat, and gives its word
-//! once an answer agrees with the time at which its question left. Only an answer that no delay explains counts against it.
-//! On a link that stays slow, the answer may be up to [`SLOW_LINK`] later. The leader then goes on asking, and for as long as
-//! the answers stay slow, its appends allow for that themselves.
+//! A late append looks like a slow clock, so a time may be [`MOST_BEHIND`] its witness's, and only [`MOST_AHEAD`]. The
+//! follower keeps an append that it cannot agree with. The leader then asks at each beat, and gives its word once an answer
+//! agrees with the time at which its question left. Only an answer that no delay explains counts against it.
 //!
 //! Where two copies' clocks prove too little, the leader also asks [`Referees`], and its followers wait for its word.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use raft::StateRole;
-use tidewell_model::time::Origin;
+use tidewell_model::time::{Bounds, Origin};
 use tidewell_model::{Doubt, Millis, NodeId, Text, UnixMs, mark};
 
 use super::Group;
@@ -33,9 +31,14 @@ const REPEATED: u64 = 1 << 63;
 
 /// A slow way out looks like a suspend that the leader has missed, so a stamp may be early by this much. No leader keeps
 /// its first quorum over twice that round trip.
-const SLOW_LINK: Millis = 900;
-/// For how many election timeouts a leader waits for a slower way out to clear.
-const PATIENCE_WITH_SLOW_LINKS: Millis = 5;
+const MOST_BEHIND: Millis = 900;
+/// No entry is stored sooner before its time. A timer is set by one reading and fired by another, so it can be early by the
+/// sum of both bounds.
+const MOST_AHEAD: Millis = Doubt::TOLERANCE - MOST_BEHIND;
+/// A follower checks one time for all waiting entries, so it leaves room for theirs to differ by [`Doubt::JITTER`].
+const FOLLOWERS_SLACK: Millis = (Doubt::TOLERANCE - Doubt::JITTER) / 2;
+/// For how many election timeouts a leader waits for a slower way out to clear, or for referees.
+const LONG_PATIENCE: Millis = 5;
 
 /// This node's time.
 #[derive(Clone, Copy, Debug, Default)]
@@ -46,6 +49,8 @@ pub struct Clocks {
     pub origin: Origin,
     /// Half of the machines' clocks have been read since, and back that time.
     pub unchecked_from: Millis,
+    /// The latest that those readings allow.
+    pub latest: Origin,
 }
 
 impl Clocks {
@@ -70,29 +75,38 @@ pub struct Referees {
 /// What some rows assume about the time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Claim {
-    /// That of the clock which stamped them.
-    pub origin: Origin,
+    /// Of the clock which stamped them. It may have moved meanwhile.
+    origins: Bounds,
     /// One follower's clock is not enough.
-    pub needs_referees: bool,
+    needs_referees: bool,
 }
 
 impl Claim {
+    pub fn new(origin: Origin, needs_referees: bool) -> Self {
+        Self { origins: Bounds::at(origin), needs_referees }
+    }
+
     pub fn and(self, other: Option<Self>) -> Self {
         let other = other.unwrap_or(self);
         Self {
-            origin: self.origin.min(other.origin),
+            origins: self.origins.join(other.origins),
             needs_referees: self.needs_referees || other.needs_referees,
         }
     }
 
-    fn time(self, steady: Millis) -> UnixMs {
-        steady.saturating_add_signed(self.origin)
+    pub fn earliest(self, steady: Millis) -> UnixMs {
+        steady.saturating_add_signed(self.origins.earliest)
     }
-}
 
-/// Whether a clock that was read between these two claimed times allows them.
-fn agrees(clock: UnixMs, claimed: RangeInclusive<UnixMs>) -> bool {
-    clock.clamp(*claimed.start(), *claimed.end()).abs_diff(clock) <= Doubt::SLACK
+    fn latest(self, steady: Millis) -> UnixMs {
+        steady.saturating_add_signed(self.origins.latest)
+    }
+
+    /// Whether no delay explains a clock that was read between these two moments.
+    fn is_refuted_by(self, clock: UnixMs, from: Millis, to: Millis) -> bool {
+        clock + Doubt::SLACK < self.latest(from)
+            || clock > (self.earliest(from) + MOST_BEHIND).max(self.earliest(to) + Doubt::SLACK)
+    }
 }
 
 fn echo(clocks: Clocks, term: u64, append: &Append, waits: bool) -> Message {
@@ -105,32 +119,28 @@ pub(super) struct Echoes {
     agreed: u64,
     /// The first that it has contradicted. Only a prompt answer to a repeated question clears that.
     disputed: Option<u64>,
-    /// Its last answer came too late to tell, and these had been asked about for as long.
-    outlasted: u64,
-    /// It has been taken at its word, and has answered no question promptly since.
-    is_slow: bool,
-    /// Of its last answer to a repeated question: when that came, and how long it had taken.
-    last_answer: (Millis, Millis),
     /// Its last answer showed a way out that is too slow for a witness, and a way back that is not.
     would_lead_better: bool,
     /// It keeps the entries up to here, and has not been told that it may store them all.
     awaited: Option<u64>,
 }
 
-impl Echoes {
-    /// How much later than usual an append may arrive and still agree. It is never more than a late answer is allowed.
-    fn leeway(&self, now: Millis) -> Millis {
-        let (heard_at, round_trip) = self.last_answer;
-        let is_still_slow = self.is_slow && now <= heard_at + Doubt::SLACK;
-        if is_still_slow { round_trip.min(SLOW_LINK).saturating_sub(Doubt::SLACK) } else { 0 }
-    }
-}
-
+#[derive(Clone, Copy)]
 struct Unagreed {
     index: u64,
     claim: Claim,
     /// By [`Clocks::steady`].
     proposed_at: Millis,
+}
+
+impl Unagreed {
+    /// For a clock that was read after that moment. A time that is a little ahead is waited for.
+    fn agrees_with(self, clock: UnixMs, asked_at: Millis) -> bool {
+        let Self { claim, proposed_at, .. } = self;
+        clock <= claim.earliest(asked_at) + MOST_BEHIND
+            && clock + MOST_AHEAD >= claim.latest(proposed_at)
+            && clock + Doubt::SLACK >= claim.latest(asked_at)
+    }
 }
 
 #[derive(Default)]
@@ -177,26 +187,12 @@ impl<T> Group<T> {
 
     /// At a beat. Says why this copy must stop leading, if its entries will get no witness.
     pub(super) fn seek_witnesses(&mut self, context: &mut Context<T>) -> Option<&'static str> {
-        // No answer on a steadily slow link can tell more. Late answers that come all at once end with one that can.
-        let stored = self.agreed_index();
-        for echoes in self.leadership.iter_mut().flat_map(|it| it.echoes.values_mut()) {
-            if echoes.outlasted > echoes.agreed && echoes.disputed.is_none_or(|it| it <= stored) {
-                mark!("a witness on a slow link is taken at its word");
-                (echoes.agreed, echoes.is_slow) = (echoes.outlasted, true);
-            }
-        }
         self.store_agreed(context, 0);
         let (Leadership { echoes, followers, .. }, now) = (self.leadership.as_ref()?, context.clocks.steady);
-        let question = Message::AskClock { term: self.raft.term, index: REPEATED | now };
-        let is_slow = |node: &NodeId| echoes.get(node).is_some_and(|it| it.is_slow);
-        for node in followers.iter().map(|it| it.node).filter(is_slow) {
-            context.peers.send(node, self.id, &question);
-        }
         let Unagreed { index, claim, proposed_at } = *self.agreement.unagreed.front()?;
         let (beat, patience) = (context.config.heartbeat_ms, context.config.election_ms);
-        let mut asked = BTreeSet::from_iter(
-            followers.iter().map(|it| it.node).filter(|node| now >= proposed_at + beat && !is_slow(node)),
-        );
+        let mut asked =
+            BTreeSet::from_iter(followers.iter().map(|it| it.node).filter(|_| now >= proposed_at + beat));
         // For referees the pauses double, since a saturated machine hears all answers late.
         let waited = self.agreement.asked_all_at.saturating_sub(proposed_at);
         if claim.needs_referees && now >= proposed_at + (2 * waited).max(beat).min(waited + patience) {
@@ -204,24 +200,35 @@ impl<T> Group<T> {
             asked.extend(context.referees.at_hand.iter());
         }
         for node in asked {
-            context.peers.send(node, self.id, &question);
+            context.peers.send(
+                node,
+                self.id,
+                &Message::AskClock { term: self.raft.term, index: REPEATED | now },
+            );
         }
-        if claim.needs_referees && context.referees.are_too_few && now > proposed_at + patience {
-            return Some("too few machines tell their time");
+        if now <= proposed_at + patience {
+            return None;
         }
-        if now > proposed_at + PATIENCE_WITH_SLOW_LINKS * patience
+        let is_overdue = now > proposed_at + LONG_PATIENCE * patience;
+        if is_overdue
             && followers.iter().any(|it| echoes.get(&it.node).is_some_and(|it| it.would_lead_better))
         {
             return Some("its messages take too long to be witnessed");
         }
-        // The referees at hand may all have agreed before the clocks stepped, and be too few. None is then left to dispute it.
-        let (clocks, claimed) = (context.clocks, claim.time(now));
-        let is_outdated = clocks.unchecked_from > proposed_at && !agrees(clocks.time(), claimed..=claimed);
-        if claim.needs_referees && is_outdated && now > proposed_at + patience {
+        // The referees at hand may all have agreed, and be too few. None is then left to dispute it, whatever the clocks do.
+        let is_witnessed = echoes.values().any(|it| it.agreed >= index);
+        if claim.needs_referees && (context.referees.are_too_few || is_overdue && is_witnessed) {
+            return Some("too few machines tell their time");
+        }
+        let clocks = context.clocks;
+        if claim.needs_referees
+            && clocks.unchecked_from > proposed_at
+            && claim.is_refuted_by(clocks.time(), now, now)
+        {
             return Some("the cluster's time disagrees");
         }
-        // By then a store whose own clock is wrong has found that out.
-        let is_refuted = now > proposed_at + patience && echoes.values().any(|it| it.disputed == Some(index));
+        // By now a store whose own clock is wrong has found that out.
+        let is_refuted = echoes.values().any(|it| it.disputed == Some(index));
         is_refuted.then_some("another store's clock disagrees")
     }
 
@@ -236,25 +243,19 @@ impl<T> Group<T> {
     }
 
     /// What the receiver must check before it stores these entries, which speaks for all earlier ones too.
-    pub(super) fn check_of(
-        &self,
-        context: &Context<T>,
-        to: NodeId,
-        append: &Append,
-        wants_echo: bool,
-    ) -> Option<Check> {
+    pub(super) fn check_of(&self, context: &Context<T>, append: &Append, wants_echo: bool) -> Option<Check> {
         let unagreed = self.agreement.unagreed.iter().take_while(|it| it.index <= append.last_index());
         let claim = unagreed.fold(None, |all, it| Some(it.claim.and(all)))?;
-        let (now, echoes) =
-            (context.clocks.steady, self.leadership.as_ref().and_then(|it| it.echoes.get(&to)));
-        let time = claim.time(now) + echoes.map_or(0, |it| it.leeway(now));
-        Some(Check { time, awaits_word: claim.needs_referees, wants_echo })
+        // The middle of what the receiver's clock may show.
+        let time = claim.earliest(context.clocks.steady) + MOST_BEHIND - FOLLOWERS_SLACK;
+        let awaits_word = claim.needs_referees || claim.origins.width() > Doubt::JITTER;
+        Some(Check { time, awaits_word, wants_echo })
     }
 
     /// Returns whether this copy may store the entries now.
     pub(super) fn check(&self, context: &mut Context<T>, leader: NodeId, term: u64, append: &Append) -> bool {
         let Some(Check { time, awaits_word, wants_echo }) = append.check else { return true };
-        let may_store = !awaits_word && agrees(context.clocks.time(), time..=time);
+        let may_store = !awaits_word && context.clocks.time().abs_diff(time) <= FOLLOWERS_SLACK;
         if wants_echo || !may_store {
             context.peers.send(leader, self.id, &echo(context.clocks, term, append, !may_store));
         }
@@ -335,27 +336,20 @@ impl<T> Group<T> {
         let Some(leadership) = self.leadership.as_mut().filter(|_| is_own) else { return };
         let echoes = leadership.echoes.entry(from).or_default();
         echoes.awaited = echoes.awaited.max(echo.waits.then_some(echo.index));
-        if let Some(asked_at) = echo.index.checked_sub(REPEATED) {
-            echoes.last_answer = (now, now - asked_at);
-            echoes.is_slow &= now - asked_at > Doubt::SLACK;
-        }
         if let Some((last, asked_at)) = question {
             // Or a time that is ahead would pass once it had come, on a follower's later echo of the same entry.
             let mut is_in_time = echo.index >= REPEATED || echoes.disputed.is_none_or(|it| it <= stored);
             let first = echoes.agreed + 1;
             for entry in self.agreement.unagreed.iter().filter(|it| (first..=last).contains(&it.index)) {
-                let asked = entry.claim.time(asked_at);
-                is_in_time &= agrees(echo.clock, asked..=asked);
-                let (way_out, round_trip) = (echo.clock.saturating_sub(asked), now - asked_at);
-                echoes.would_lead_better = way_out > SLOW_LINK && round_trip <= way_out + SLOW_LINK;
+                is_in_time &= entry.agrees_with(echo.clock, asked_at);
+                let way_out = echo.clock.saturating_sub(entry.claim.earliest(asked_at));
+                echoes.would_lead_better = way_out > MOST_BEHIND && now - asked_at <= way_out + MOST_BEHIND;
                 if is_in_time {
                     (echoes.agreed, echoes.disputed) =
                         (entry.index, echoes.disputed.filter(|&it| it > entry.index));
-                } else if !agrees(echo.clock, asked..=entry.claim.time(now)) {
-                    (echoes.disputed, echoes.is_slow) = (Some(entry.index), false);
+                } else if entry.claim.is_refuted_by(echo.clock, asked_at, now) {
+                    echoes.disputed = Some(entry.index);
                     break;
-                } else if way_out <= SLOW_LINK && asked_at - entry.proposed_at >= round_trip {
-                    echoes.outlasted = echoes.outlasted.max(entry.index);
                 }
             }
         }
@@ -386,17 +380,20 @@ impl<T> Group<T> {
     }
 
     /// For the first entry that waits.
-    fn is_agreed(&self, context: &Context<T>, &Unagreed { index, claim, proposed_at }: &Unagreed) -> bool {
+    fn is_agreed(&self, context: &Context<T>, entry: &Unagreed) -> bool {
+        let Unagreed { index, claim, proposed_at } = *entry;
         let Some(Leadership { echoes, .. }) = &self.leadership else { return false };
         let mut witnesses =
             echoes.iter().filter(|(_, it)| it.agreed >= index).map(|(node, _)| node).peekable();
         let (Referees { machines, needed, .. }, clocks) = (&context.referees, context.clocks);
-        let claimed = claim.time(clocks.steady);
+        let allows = |origin| entry.agrees_with(clocks.steady.saturating_add_signed(origin), clocks.steady);
         // The node's own comparison stands in for referees that it does not reach.
         witnesses.peek().is_some()
             && (!claim.needs_referees
                 || BTreeSet::from_iter(witnesses.filter_map(|node| machines.get(node))).len() >= *needed
-                || clocks.unchecked_from > proposed_at && agrees(clocks.time(), claimed..=claimed))
+                || clocks.unchecked_from > proposed_at
+                    && allows(clocks.origin)
+                    && allows(clocks.latest.max(clocks.origin)))
     }
 
     fn give_word(&mut self, context: &mut Context<T>) {

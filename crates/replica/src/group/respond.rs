@@ -113,7 +113,7 @@ impl<T> Group<T> {
                 entries.retain(|entry| entry.index <= self.agreed_index());
             }
             let mut append = Append { prev, commit, entries, check: None, is_spare: false };
-            append.check = self.check_of(context, fetch.from, &append, true);
+            append.check = self.check_of(context, &append, true);
             Fetched { term: self.raft.term, last: log.last(), append }
         });
         self.send(context, fetch.from, Message::Fetched { nonce: fetch.nonce, reply });

@@ -65,10 +65,8 @@ impl<T> Group<T> {
         let is_periodic = matches!(message, RaftMessage::Heartbeat { beat, .. } if beat != Beat::Confirm);
         let mut due = if is_periodic { AT_ONCE } else { self.due_at(context, to) };
         if let RaftMessage::Append(append) = &mut message {
-            (append.check, append.is_spare) = (
-                self.check_of(context, to, append, due == AT_ONCE && context.wants_echoes),
-                due == IN_COMPANY,
-            );
+            (append.check, append.is_spare) =
+                (self.check_of(context, append, due == AT_ONCE && context.wants_echoes), due == IN_COMPANY);
             if append.check.is_some_and(|check| check.awaits_word) {
                 due = AT_ONCE;
             }

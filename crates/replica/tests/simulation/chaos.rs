@@ -109,7 +109,7 @@ fn storm(seed: u64, extra: Extra) -> u64 {
     chaos.heal();
     chaos.cluster.weather = Weather::default();
     chaos.cluster.nodes.iter_mut().for_each(|node| (node.max_disk_delay_ms, node.clock_error_ms) = (0, 0));
-    chaos.cluster.claim.iter_mut().for_each(|claim| claim.origin = 0);
+    chaos.cluster.claim.iter_mut().for_each(|claim| *claim = Claim::new(0, true));
     chaos.cluster.map_lags = false;
     // The learners that are left then get votes.
     chaos.cluster.set_version(FIRST);
@@ -146,7 +146,7 @@ impl Chaos {
     fn disturb_clocks(&mut self) {
         let Cluster { rng, nodes, claim, .. } = &mut self.cluster;
         let origin = if rng.random_ratio(1, 300) { -HOUR } else { 0 };
-        *claim = Some(Claim { origin, needs_referees: rng.random_ratio(1, 3) });
+        *claim = Some(Claim::new(origin, rng.random_ratio(1, 3)));
         for node in nodes {
             if rng.random_ratio(1, 100) {
                 node.clock_error_ms = if rng.random_ratio(1, 20) { HOUR } else { 0 };

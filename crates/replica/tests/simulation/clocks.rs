@@ -19,7 +19,7 @@ use Fate::*;
 fn fate_after(behind: i64, trouble: impl Fn(&mut Cluster)) -> Fate {
     let [plain, refereed] = [false, true].map(|needs_referees| {
         let mut cluster = Cluster::new(1, 3, 1, usual);
-        cluster.claim = Some(Claim { origin: 0, needs_referees });
+        cluster.claim = Some(Claim::new(0, needs_referees));
         // The followers have missed nothing.
         (1..3).for_each(|node| cluster.nodes[node].clock_error_ms = behind);
         let (before, term) = (cluster.history.released, cluster.core(0).leader(1).unwrap().term());
@@ -50,8 +50,8 @@ fn slow_down(cluster: &mut Cluster, from_leader: Millis, to_leader: Millis) {
 }
 
 #[test]
-fn a_time_passes_only_within_half_a_second_of_a_witness() {
-    let fates = [-600, -450, 450, 600].map(|behind| fate_after(behind, |_| {}));
+fn a_time_passes_only_if_it_is_at_most_900_ms_behind_a_witness_and_500_ahead() {
+    let fates = [-600, -450, 850, 950].map(|behind| fate_after(behind, |_| {}));
     assert_eq!(fates, [Dropped, Released, Released, Dropped]);
 }
 
@@ -118,56 +118,125 @@ fn a_way_back_that_stays_slow_hides_no_suspend_of_a_second() {
 #[test]
 fn a_leader_whose_way_out_is_too_slow_for_a_witness_makes_way_for_one_that_commits() {
     let mut cluster = Cluster::new(1, 3, 1, usual);
-    cluster.claim = Some(Claim { origin: 0, needs_referees: false });
+    cluster.claim = Some(Claim::new(0, false));
     let (before, mut under_way, until) = (cluster.history.released, Vec::new(), cluster.now + 10_000);
     while cluster.history.released == before {
         assert!(cluster.now < until, "nothing has been released");
         cluster.parked = Some(Vec::new());
-        (0..3).for_each(|node| _ = cluster.begin(node, 0, true));
-        cluster.run(STEP_MS);
         // It slows too gradually for an election.
+        let delay = (cluster.now + 10_000 - until + 600).min(1_300);
+        if delay > 900 {
+            (0..3).for_each(|node| _ = cluster.begin(node, 0, true));
+        }
+        cluster.run(STEP_MS);
         let (now, sent) = (cluster.now, cluster.parked.take().unwrap());
-        let delay = (now + 10_000 - until + 600).min(1_300);
         under_way.extend(sent.into_iter().map(|it| (now + if it.0 == 0 { delay } else { 0 }, it)));
         deliver(&mut cluster, under_way.extract_if(.., |it| it.0 <= now).map(|it| it.1).collect());
     }
     assert_ne!(cluster.leader(1), Some(0));
 }
 
-#[test]
-fn a_link_that_is_known_to_be_slow_commits_in_one_round_trip_and_gets_no_leeway_once_it_is_fast() {
-    const ONE_WAY: Millis = 750;
+/// How long each write takes that is made after such a pause, on links that take so long each way.
+fn commits_over(one_way: Millis, pauses: [Millis; 3]) -> [Millis; 3] {
     let mut cluster = Cluster::new(1, 3, 1, usual);
-    cluster.claim = Some(Claim { origin: 0, needs_referees: false });
+    cluster.claim = Some(Claim::new(0, false));
     let mut under_way = Vec::new();
-    let took = [(); 2].map(|()| {
+    let mut step = |cluster: &mut Cluster| {
+        cluster.parked = Some(Vec::new());
+        cluster.run(STEP_MS);
+        let (now, sent) = (cluster.now, cluster.parked.take().unwrap());
+        under_way.extend(sent.into_iter().map(|it| (now + one_way, it)));
+        deliver(cluster, under_way.extract_if(.., |it| it.0 <= now).map(|it| it.1).collect());
+    };
+    pauses.map(|pause| {
+        (0..pause / STEP_MS).for_each(|_| step(&mut cluster));
         let (before, start) = (cluster.history.released, cluster.now);
         assert!(cluster.begin(0, 0, true));
         while cluster.history.released == before {
             assert!(cluster.now < start + 6_000, "nothing has been released");
-            cluster.parked = Some(Vec::new());
-            cluster.run(STEP_MS);
-            let (now, sent) = (cluster.now, cluster.parked.take().unwrap());
-            under_way.extend(sent.into_iter().map(|it| (now + ONE_WAY, it)));
-            deliver(&mut cluster, under_way.extract_if(.., |it| it.0 <= now).map(|it| it.1).collect());
+            step(&mut cluster);
         }
         cluster.now - start
-    });
-    assert!(took[0] > 4 * ONE_WAY && took[1] < 3 * ONE_WAY, "{took:?}");
+    })
+}
 
-    deliver(&mut cluster, under_way.into_iter().map(|it| it.1).collect());
-    cluster.run(300);
-    (1..3).for_each(|node| cluster.nodes[node].clock_error_ms = 600);
+#[test]
+fn a_slow_link_commits_in_one_round_trip_from_the_first_write_and_after_a_quiet_spell() {
+    for one_way in [550, 750, 830] {
+        let took = commits_over(one_way, [0, 0, 20_000]);
+        assert!(took.iter().all(|&it| it < 2 * one_way + 200), "{one_way}: {took:?}");
+    }
+}
+
+#[test]
+fn a_link_that_has_long_been_slow_hides_no_suspend_of_a_second() {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    cluster.claim = Some(Claim::new(0, false));
+    for (behind, is_released) in [(0, true), (0, true), (200, false)] {
+        (1..3).for_each(|node| cluster.nodes[node].clock_error_ms = behind);
+        let before = cluster.history.released;
+        assert!(cluster.begin(0, 0, true));
+        // The same readings as if the leader were 950 ms behind, and only its way back were slow.
+        slow_down(&mut cluster, 750, 100);
+        assert_eq!(cluster.history.released > before, is_released);
+    }
+}
+
+/// Whether anything is stored of two writes that take it to be so much later than it is.
+fn stores_any(origins: [i64; 2], apart: Millis) -> bool {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
     let before = cluster.history.released;
-    assert!(cluster.begin(0, 0, true));
+    for origin in origins {
+        cluster.claim = Some(Claim::new(origin, false));
+        assert!(cluster.begin(0, 0, true));
+        cluster.run(apart);
+    }
     cluster.run(5_000);
-    assert_eq!(cluster.history.released, before);
+    cluster.history.released > before
+}
+
+#[test]
+fn a_right_time_does_not_vouch_for_one_that_is_ahead() {
+    for apart in [0, 100] {
+        assert!(!stores_any([2_000, 0], apart), "{apart}");
+        assert!(stores_any([300, 0], apart) && stores_any([0, 20], apart), "{apart}");
+    }
+    assert!(!stores_any([0, 2_000], 0));
+}
+
+/// The stamp that a timer counts from may be 900 ms early.
+#[test]
+fn an_entry_is_stored_no_sooner_than_a_tenth_of_a_second_before_its_time() {
+    for needs_referees in [false, true] {
+        let mut cluster = Cluster::new(1, 3, 1, usual);
+        cluster.claim = Some(Claim::new(450, needs_referees));
+        let before = cluster.history.released;
+        assert!(cluster.begin(0, 0, true));
+        cluster.run(340);
+        assert_eq!(cluster.history.released, before);
+        cluster.run(300);
+        assert!(cluster.history.released > before);
+    }
+}
+
+#[test]
+fn an_entry_that_gets_too_few_referees_does_not_hold_up_plain_writes_for_good() {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    cluster.claim = Some(Claim::new(0, true));
+    cluster.nodes[0].referees.needed = 3;
+    assert!(cluster.begin(0, 0, true));
+    cluster.claim = None;
+    cluster.run(7_000);
+    let (leader, before) = (cluster.leader(1).unwrap(), cluster.history.released);
+    assert!(cluster.begin(leader, 1, true));
+    cluster.run(200);
+    assert_eq!(cluster.history.released, before + 1);
 }
 
 #[test]
 fn an_entry_that_too_few_referees_have_agreed_with_is_dropped_once_all_clocks_have_stepped() {
     let mut cluster = Cluster::new(1, 3, 1, usual);
-    cluster.claim = Some(Claim { origin: 0, needs_referees: true });
+    cluster.claim = Some(Claim::new(0, true));
     cluster.nodes[0].referees.needed = 3;
     let (before, term) = (cluster.history.released, cluster.core(0).leader(1).unwrap().term());
     assert!(cluster.begin(0, 0, true));

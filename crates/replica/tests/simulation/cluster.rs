@@ -375,7 +375,12 @@ impl Cluster {
         let number = core.start_number();
         core.tick(now);
         core.set_clocks(
-            Clocks { steady: EPOCH + now, origin: node.clock_error_ms, unchecked_from: node.unchecked_from },
+            Clocks {
+                steady: EPOCH + now,
+                origin: node.clock_error_ms,
+                unchecked_from: node.unchecked_from,
+                latest: node.clock_error_ms,
+            },
             node.referees.clone(),
         );
         node.inbox.drain(..).for_each(|(from, bytes)| core.receive(id(from), bytes));

@@ -106,7 +106,7 @@ impl Cluster {
         };
         if writes {
             self.history.written += 1;
-            let is_stale = self.claim.is_some_and(|claim| claim.origin < 0);
+            let is_stale = self.claim.is_some_and(|claim| claim.earliest(1) == 0);
             (length, last) = (length + 1, if is_stale { STALE } else { self.history.written });
             self.claim.into_iter().for_each(|claim| leader.assume(claim));
             leader.put(Table::Spaces, &key(space, 0), &key(space, length));

@@ -375,6 +375,10 @@ impl Comparison {
         verdict.is_backed = proof.is_some_and(|it| it.bounds.width() <= Doubt::LEEWAY)
             || backers > (machines / 2).min(MOST_REFEREES).max(clocks.len() / 2)
             || is_still_backed && backers == clocks.len();
+        let is_outvoted = |clock: Bounds| proof.is_some_and(|it| clock.latest < it.bounds.earliest);
+        let rivals = clocks.iter().filter(|it| backs(it.clock, verdict.likeliest) && !is_outvoted(it.clock));
+        verdict.lead =
+            rivals.map(|it| (verdict.likeliest - it.clock.latest).max(0) as Millis).max().unwrap_or(0);
         verdict.unchecked_from = proof.map_or(0, |proof| proof.after);
         verdict.is_large = machines > MACHINES_THAT_A_COMMIT_COVERS;
         verdict.hears_few = proof.is_none() && (is_late || verdict.hears_few);

@@ -29,6 +29,8 @@ pub struct Verdict {
     /// It holds for as long as the machine's clock keeps this origin.
     pub(super) own: Origin,
     pub(super) likeliest: Origin,
+    /// How far that is surely ahead of another time that a witness may go by.
+    pub(super) lead: Millis,
     pub(super) bounds: Bounds,
     pub(super) proven: Proven,
     pub(super) is_unanimous: bool,
@@ -54,6 +56,7 @@ impl Verdict {
         Self {
             own,
             likeliest: own,
+            lead: 0,
             bounds: Bounds::at(own),
             proven: Proven::Neither,
             is_unanimous: true,
@@ -70,6 +73,17 @@ impl Verdict {
 
     pub(super) fn is_sure(self) -> bool {
         self.proven == Proven::Both && self.bounds.is_tight()
+    }
+
+    /// The origin by which other nodes' entries are witnessed.
+    fn for_witnessing(self) -> Origin {
+        if self.own.abs_diff(self.likeliest) <= Doubt::JITTER { self.own } else { self.likeliest }
+    }
+
+    /// A witness makes an entry wait that is a little ahead of it. So where clocks differ and none is outvoted, all nodes
+    /// go by the slowest.
+    fn for_stamping(self) -> Origin {
+        self.for_witnessing().min(self.likeliest - self.lead as Origin + Doubt::JITTER as Origin / 2)
     }
 
     /// Once time may have passed that the monotonic clock did not count, only the early bound holds.
@@ -100,12 +114,11 @@ impl Reading {
     pub fn judged_by(self, verdict: Option<Verdict>) -> Now {
         let Self { line, mono, own } = self;
         let (time, moment) = (|origin| mono.saturating_add_signed(origin), Moment { line, ms: mono });
-        let Some(verdict @ Verdict { likeliest, bounds, proven, is_unanimous, .. }) =
-            verdict.map(|it| it.at(self))
+        let Some(verdict @ Verdict { bounds, proven, is_unanimous, .. }) = verdict.map(|it| it.at(self))
         else {
             return Now { mono, wall: time(own), moment, ..Now::default() };
         };
-        let origin = if own.abs_diff(likeliest) <= Doubt::JITTER { own } else { likeliest };
+        let origin = verdict.for_stamping();
         let excess = |apart: i64| (apart.max(0) as Millis).saturating_sub(Doubt::SLACK);
         let (earlier, later) = (excess(origin - bounds.earliest), excess(bounds.latest - origin));
         let doubt = Doubt { earlier, later, proven, is_unanimous: false };
@@ -128,13 +141,12 @@ impl Reading {
 
     /// What the node's copies witness entries by: its time, or else its machine's clock.
     pub fn for_copies(self, verdict: Option<Verdict>) -> Clocks {
-        let now = self.judged_by(verdict);
-        // Slow answers may hide a missed suspend.
-        let (stamp, proof) = (now.stamp(), verdict.filter(|_| now.doubt.later <= Doubt::SLACK));
+        let known = verdict.map(|it| it.at(self)).filter(|_| !self.judged_by(verdict).is_unknown);
         Clocks {
             steady: self.mono,
-            origin: stamp.map_or(self.own, |time| time as i64 - self.mono as i64),
-            unchecked_from: stamp.and(proof).map_or(0, |it| it.unchecked_from),
+            origin: known.map_or(self.own, Verdict::for_witnessing),
+            unchecked_from: known.map_or(0, |it| it.unchecked_from),
+            latest: known.map_or(self.own, |it| it.bounds.latest),
         }
     }
 }

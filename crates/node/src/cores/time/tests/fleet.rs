@@ -172,6 +172,10 @@ impl Fleet {
         Some(self.reading(node).judged_by(self.machines[node].node.as_ref()?.verdict()))
     }
 
+    pub fn clocks(&self, node: usize) -> tidewell_replica::Clocks {
+        self.reading(node).for_copies(self.machines[node].node.as_ref().unwrap().verdict())
+    }
+
     pub fn nows(&self) -> impl Iterator<Item = Now> {
         (0..self.machines.len()).filter_map(|node| self.now(node))
     }

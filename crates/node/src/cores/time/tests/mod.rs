@@ -75,6 +75,20 @@ fn one_wrong_clock_moves_no_others_time_and_raises_a_doubt_for_one_round_only() 
     }
 }
 
+#[test]
+fn of_two_clocks_that_differ_a_little_the_slower_stamps_and_each_witnesses_by_itself() {
+    let mut fleet = Fleet::running(3, 0);
+    fleet.machines[0].error = -300;
+    fleet.pass(5_000);
+    assert!(fleet.nows().all(|now| now.wall.abs_diff(fleet.time) <= STEP), "it is outvoted");
+    fleet.kill(2..3);
+    fleet.pass(10_000);
+    let [slow, right] = [0, 1].map(|node| fleet.clocks(node).origin + fleet.reading(node).mono as i64);
+    assert_eq!(right, fleet.time as i64);
+    assert!(slow < right - 200);
+    assert!(fleet.nows().all(|now| now.stamp().is_some_and(|it| it.abs_diff(slow as u64) <= 75)));
+}
+
 /// The first `running` machines start, and the others stay down.
 fn restarted(size: usize, running: usize, groups: &[Range<usize>], fenced: Range<usize>) -> Fleet {
     let mut fleet = Fleet::new(size, 1);
@@ -257,12 +271,12 @@ fn after_a_loss_of_power_there_no_time_is_known_whatever_the_clocks_show() {
 }
 
 #[test]
-fn an_outvoted_clock_is_followed_for_50_ms() {
+fn an_outvoted_clock_is_followed_for_50_ms_behind_and_25_ahead() {
     for error in [-1_001, -823, -300, -50, 50, 300, 1_000] {
         let mut fleet = Fleet::running(3, 0);
         fleet.machines[0].error = error;
         fleet.pass_safely(2_000);
-        let shown = fleet.time.saturating_add_signed(if error.abs() > 50 { 0 } else { error });
+        let shown = fleet.time.saturating_add_signed(if error.abs() > 50 { 0 } else { error.min(25) });
         assert_eq!(fleet.now(0).unwrap().stamp(), Some(shown), "{error}");
     }
 }
