@@ -14,6 +14,7 @@ mod frame;
 mod handshake;
 mod leeway;
 mod peer;
+pub mod probe;
 mod pulse;
 mod socket;
 mod stream;

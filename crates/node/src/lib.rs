@@ -24,6 +24,7 @@ mod membership;
 mod metrics;
 mod options;
 mod pacing;
+mod probe;
 mod run;
 mod salvage;
 mod secrets;
