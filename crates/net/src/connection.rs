@@ -114,7 +114,6 @@ impl Connection {
             self.pulse.heard_frame();
             if !frame.is_empty() {
                 self.shared.counters.bytes_received.add(frame.len());
-                crate::probe::record(21, self.peer.id, frame.len() as u64);
                 if !self.shared.handler.on_frame(self.peer.id, frame) {
                     return Err(Error::Overflow);
                 }
@@ -157,7 +156,6 @@ impl Connection {
         }
         let (frames, counters) = (self.peer.take(&self.shared, self), &self.shared.counters);
         if !frames.is_empty() {
-            crate::probe::record(20, self.peer.id, frames.bytes().len() as u64);
             counters.writes.add(1);
             counters.messages_sent.add(frames.messages());
             counters.bytes_sent.add(frames.bytes().len());

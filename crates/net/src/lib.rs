@@ -14,7 +14,6 @@ mod frame;
 mod handshake;
 mod leeway;
 mod peer;
-pub mod probe;
 mod pulse;
 mod socket;
 mod stream;

@@ -24,7 +24,6 @@ mod membership;
 mod metrics;
 mod options;
 mod pacing;
-mod probe;
 mod run;
 mod salvage;
 mod secrets;

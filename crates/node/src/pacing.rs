@@ -26,10 +26,7 @@ pub(crate) async fn keep_pace(switchboard: Arc<Switchboard>, clock: Clock, cores
             period.round_trip = parts.duty.store.as_ref().map_or(Duration::ZERO, |store| store.round_trip());
         }
         length = period.at(clock.elapsed(), Spent { on_ticks, in_all: process_cpu_time() });
-        if crate::probe::knob(1) != 0 {
-            length = Duration::from_micros(crate::probe::knob(1) - 1);
-        }
         parts.transport.set_period(length);
-        parts.clients.set_period(if crate::probe::knob(7) != 0 { Duration::ZERO } else { length });
+        parts.clients.set_period(length);
     }
 }

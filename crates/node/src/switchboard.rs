@@ -153,7 +153,6 @@ impl Switchboard {
 
     /// To another node it goes with the next tick.
     pub fn send(&self, to: NodeId, message: Message) {
-        crate::probe::note(1, &message, u64::from(to != self.me));
         if to != self.me {
             return self.send_away(to, &message, None);
         }
@@ -281,7 +280,6 @@ impl Switchboard {
                 replies
                     .into_iter()
                     .filter_map(|it| it.open(from))
-                    .inspect(|it| crate::probe::note(6, it, 0))
                     .for_each(|it| _ = route(&gateway, from, it))
             });
         }

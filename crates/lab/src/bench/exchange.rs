@@ -51,9 +51,6 @@ impl Run {
         };
         let record = self.conclude(&op, &request, response).await?;
         flight.answered(&op, due, repeated);
-        if op.kind == Kind::Event {
-            tidewell_net::probe::record(30, due.elapsed().as_micros() as u64, (sent - due).as_micros() as u64);
-        }
         self.audience
             .get()
             .filter(|_| flight.is_measured(due))
@@ -62,7 +59,6 @@ impl Run {
         if op.probed && !repeated {
             flight.tally.lock().probed += stands_for;
             let wait = self.probe(&op, due).await?;
-            tidewell_net::probe::record(31, due.elapsed().as_micros() as u64, 0);
             flight.probed(&op, due, wait, stands_for);
         }
         Ok(())

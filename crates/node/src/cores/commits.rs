@@ -52,7 +52,7 @@ impl Commits {
     }
 
     pub fn late_at(&self) -> Option<Duration> {
-        self.under_way.keys().next().map(|&proposed_at| if crate::probe::knob(5) != 0 { proposed_at } else { proposed_at + 2 * self.usual_time + LEEWAY })
+        self.under_way.keys().next().map(|&proposed_at| proposed_at + 2 * self.usual_time + LEEWAY)
     }
 
     /// True once for all that is under way, if any of it is late.

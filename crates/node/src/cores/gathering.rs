@@ -56,7 +56,7 @@ impl Gathering {
         // A little early is better than a waking of its own.
         if self.due_at().is_some_and(|due| now + self.pause / 4 >= due) {
             (self.left_at, self.pause) =
-                (now, if crate::probe::knob(2) != 0 { Duration::ZERO } else { LONGEST.min(period * self.waiting.len() as u32 / WRITES_PER_TICK) });
+                (now, LONGEST.min(period * self.waiting.len() as u32 / WRITES_PER_TICK));
             std::mem::take(&mut self.waiting).into_iter().for_each(send);
         } else if !self.waiting.is_empty() {
             mark!("messages for other nodes gather");

@@ -365,9 +365,6 @@ impl<R: Runner, S: View + Send + Sync + 'static> Lane<R, S> {
 
     /// How long the next round is put off, whatever comes that is not urgent. `None` for a lane that no tick is near.
     pub fn rest(&self, at: Duration) -> Option<Duration> {
-        if crate::probe::knob(3) != 0 {
-            return None;
-        }
         let end = self.leaders()?.cadence.rest_ends_at.filter(|&end| at < end)?;
         Some((end - at).min(self.patience(at, TICK)))
     }

@@ -150,7 +150,7 @@ impl<E: Engine> StoreHost<E> {
     /// Starts a batch, with the time since the start of the process and the period of the node's tick.
     pub fn set_time(&mut self, now: Duration, period: Duration) {
         (self.now, self.tick.period) = (now, period.max(self.tick.least_period));
-        self.replicas.set_wants_echoes(crate::probe::knob(6) != 0 || self.commits.minds_a_sync(self.tick.period));
+        self.replicas.set_wants_echoes(self.commits.minds_a_sync(self.tick.period));
     }
 
     /// The log's batch `token`, and all before it, are on the disk.
@@ -296,7 +296,6 @@ impl<E: Engine> StoreHost<E> {
             let had_events = !output.events.is_empty();
             output.events.into_iter().for_each(|event| self.on_event(event));
             if !had_events && self.commits.take_late(self.now) {
-                crate::probe::record(13, 0, 0);
                 self.replicas.call_in_spares();
             }
             if !had_events && !self.replicas.needs_flush() {
@@ -325,7 +324,7 @@ impl<E: Engine> StoreHost<E> {
 
     /// Follows a flush: for how long further proposals would only wait for the tick, and need not begin a batch.
     pub fn rest(&self, now: Duration) -> Option<Duration> {
-        (!self.proposals.is_empty() && now < self.tick.next_at && crate::probe::knob(4) == 0)
+        (!self.proposals.is_empty() && now < self.tick.next_at)
             .then(|| self.patience(now).min(self.tick.next_at - now))
     }
 
@@ -490,20 +489,11 @@ impl<E: Engine> StoreHost<E> {
 
     fn tick_due_at(&self) -> Option<Duration> {
         let has_proposed = |lane| self.proposals.iter().any(|proposal| proposal.layer.lane == lane);
-        let last_tick = self.tick.next_at.saturating_sub(self.tick.period);
-        if crate::probe::knob(4) != 0
-            && self.proposals.iter().any(|it| Duration::from_millis(it.sealed_at) < last_tick)
-        {
-            return Some(Duration::ZERO);
-        }
         (!self.proposals.is_empty()).then(|| self.tick.due_at((0..self.news.len()).all(has_proposed)))
     }
 
     fn fire_tick(&mut self) {
-        crate::probe::record(12, self.tick.period.as_micros() as u64, self.proposals.len() as u64);
-        if self.now >= self.tick.next_at {
-            self.tick.fire(self.now);
-        }
+        self.tick.fire(self.now);
         let delay =
             self.proposals.iter().map(|it| self.millis().saturating_sub(it.sealed_at)).max().unwrap_or(0);
         tell_all(&mut self.news, || Item::Tick {
@@ -513,11 +503,6 @@ impl<E: Engine> StoreHost<E> {
         });
         for Proposal { rows, claim, held, layer, is_last, .. } in std::mem::take(&mut self.proposals) {
             let (group, held) = (layer.session.group, Held { actions: held, layer: Some((layer, self.now)) });
-            for action in &held.actions {
-                if let Action::Send(_, message) = action {
-                    crate::probe::note(4, message, 0);
-                }
-            }
             self.commits.on_proposal(self.now);
             // Once one of a session's proposals is refused, so are all later ones, which may rest on it.
             let Some(shard) = self.delegated.get_mut(&group).filter(|shard| shard.session == layer.session)
@@ -590,10 +575,7 @@ impl<E: Engine> StoreHost<E> {
         self.work.messages.reserve(actions.len());
         for action in actions {
             match action {
-                Action::Send(to, message) => {
-                    crate::probe::note(5, &message, 0);
-                    self.work.messages.push((to, message))
-                }
+                Action::Send(to, message) => self.work.messages.push((to, message)),
                 Action::Read(job) => self.reads.push(job),
                 Action::Http(job) => self.work.requests.push(*job),
                 Action::ReachEra(group, era) => _ = self.replicas.reach_era(group, era),

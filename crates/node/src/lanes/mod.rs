@@ -101,13 +101,7 @@ fn drive(
         let now = switchboard.parts().timekeeper.await_time(switchboard);
         let now = fake_time.map_or(now, |time| time.replace(now));
         let (woke, slice) = (clock.elapsed(), (WORK_SLICE + SLICE_PER_INPUT * batch.len() as u32).min(TICK));
-        crate::probe::record(10, index as u64, overdue.as_micros() as u64);
-        let note = |input: &LaneInput<DiskSnapshot>| {
-            if let LaneInput::Message(_, message) = input {
-                crate::probe::note(2, message, index as u64);
-            }
-        };
-        lane.take_in(now, batch.drain(..).filter_map(|input| input.open(index)).inspect(note));
+        lane.take_in(now, batch.drain(..).filter_map(|input| input.open(index)));
         if lanes.is_stopping() {
             thread
                 .has_reported
@@ -121,15 +115,6 @@ fn drive(
         lane.work(now, || clock.elapsed() > woke + LONG_ROUND, |seals_at| clock.elapsed() < end(seals_at));
         let mut work = lane.end_round(clock.elapsed(), thread.inbox.would_wake());
         if let Some(store) = &switchboard.parts().duty.store {
-            for report in &work.reports {
-                if let crate::cores::delegation::Report::Proposal(proposal) = report {
-                    for action in &proposal.held {
-                        if let tidewell_store::Action::Send(_, message) = action {
-                            crate::probe::note(3, message, index as u64);
-                        }
-                    }
-                }
-            }
             store.report(work.reports);
             store.load(switchboard, work.loads, clock, &mut work.messages);
         }
@@ -146,7 +131,6 @@ fn drive(
         busy += ended - woke;
         delay = delay.max(overdue + ended - woke);
         let cpu_before = std::mem::replace(&mut cpu_time, thread_cpu_time());
-        crate::probe::record(11, index as u64, cpu_time.saturating_sub(cpu_before).as_micros() as u64);
         lane.time_round(ended - woke, cpu_time.saturating_sub(cpu_before));
         let lacks_a_core = |it: &Thread| {
             !std::ptr::eq(it, thread) && now.mono < it.lacks_a_core_until.load(Ordering::Relaxed)

@@ -129,7 +129,6 @@ fn write_log(log: &DiskLog, queue: &Mailbox<LogBatch>, inbox: &StoreInbox) -> Re
         let began = Instant::now();
         log.write(&batches)?;
         let took = began.elapsed();
-        crate::probe::record(14, took.as_micros() as u64, 0);
         inbox.syncs.observe(took);
         inbox.mailbox.put(Input::LogSynced(last.token, took));
         let bytes: usize = batches.drain(..).map(|batch| batch.bytes()).sum();
@@ -190,7 +189,6 @@ impl Driver {
             self.host.replicas().ousted().map_or(Ok(()), Err)?;
             self.carry_out_work()?;
             let ended = self.clock.elapsed();
-            crate::probe::record(15, (ended - woke).as_micros() as u64, overdue.as_micros() as u64);
             (patience, rest) = (self.host.patience(ended), self.host.rest(ended));
             delay = delay.max(overdue + ended - woke);
             if let Some(since) = stalled_at {
