@@ -489,7 +489,8 @@ impl<E: Engine> StoreHost<E> {
 
     fn tick_due_at(&self) -> Option<Duration> {
         let has_proposed = |lane| self.proposals.iter().any(|proposal| proposal.layer.lane == lane);
-        (!self.proposals.is_empty()).then(|| self.tick.due_at((0..self.news.len()).all(has_proposed)))
+        let since = Duration::from_millis(self.proposals.iter().map(|it| it.sealed_at).min()?);
+        Some(self.tick.due_at((0..self.news.len()).all(has_proposed), since))
     }
 
     fn fire_tick(&mut self) {

@@ -20,11 +20,17 @@ pub(super) struct Tick {
     pub least_period: Duration,
     /// When the lanes next seal what they have written.
     pub next_at: Duration,
+    fired_at: Duration,
 }
 
 impl Tick {
-    /// When proposals that are waiting go.
-    pub fn due_at(&self, has_all_lanes: bool) -> Duration {
+    /// When proposals that are waiting go. The earliest is from a round that began at `since`.
+    ///
+    /// A lane that was still at work when the last tick went is late already, so it does not wait a further period.
+    pub fn due_at(&self, has_all_lanes: bool, since: Duration) -> Duration {
+        if since < self.fired_at && self.least_period < self.period {
+            return self.fired_at;
+        }
         self.next_at + if has_all_lanes { Duration::ZERO } else { self.period / GRACE }
     }
 
@@ -33,8 +39,12 @@ impl Tick {
         self.least_period = (lag / TICKS_PER_LAG).min(LONGEST_BEHIND);
     }
 
+    /// A tick for late lanes leaves the others' time as it is.
     pub fn fire(&mut self, now: Duration) {
-        self.next_at = self.next_at.max(now.saturating_sub(self.period / GRACE)) + self.period;
+        if now >= self.next_at {
+            self.next_at = self.next_at.max(now.saturating_sub(self.period / GRACE)) + self.period;
+            self.fired_at = now;
+        }
     }
 }
 
@@ -99,8 +109,9 @@ const LONGEST: Duration = Duration::from_millis(10);
 /// also has a floor, which rises between these numbers of busy cores. A client that waits for each answer needs fewer.
 const FLOOR_RISES: Range<f32> = 0.5..1.5;
 const HIGHEST_FLOOR: Duration = Duration::from_millis(3);
-/// Or so many round trips to a follower, up to [`LONGEST`]. Where the network makes events wait anyway, shorter ticks gain them little and cost most.
-const ROUND_TRIPS_PER_TICK: u32 = 4;
+/// Or so many round trips to a follower, up to [`LONGEST`]. Where the network makes events wait anyway, shorter ticks gain
+/// them little and cost most. See `journal/where-the-time-goes.md`.
+const ROUND_TRIPS_PER_TICK: f32 = 1.5;
 /// Longer rounds run in warmer caches, which saves up to a quarter of all CPU time. That is worth the wait once these shares
 /// of the cores are busy, whoever uses them, and the node itself keeps this many busy. See `journal/pages-and-lanes.md`.
 const CROWDED_SHARES: Range<f32> = 0.55..0.8;
@@ -155,7 +166,9 @@ impl TickSizer {
             let busy_cores = on_the_rest.div_duration_f32(now - then);
             let smallness = SMALL_NODES.get(self.cores as usize - 1).unwrap_or(&1.0);
             let crowded = rise(self.crowding, CROWDED_SHARES) * rise(busy_cores * smallness, CROWDED_CORES);
-            let floor = (ROUND_TRIPS_PER_TICK * self.round_trip)
+            let floor = self
+                .round_trip
+                .mul_f32(ROUND_TRIPS_PER_TICK)
                 .clamp(HIGHEST_FLOOR, LONGEST)
                 .mul_f32(rise(busy_cores, FLOOR_RISES));
             let period = period.max(floor).max(CROWDED_FLOOR.mul_f32(crowded));
@@ -219,7 +232,7 @@ mod tests {
             let mut period = TickSizer { round_trip: Duration::from_millis(round_trip), ..TickSizer::new(4) };
             (period.at(WINDOW, spent).as_secs_f32() * 2e3).round() / 2.0
         };
-        assert_eq!([0, 2, 50].map(|round_trip| millis(2.0, round_trip)), [3.0, 8.0, 10.0]);
+        assert_eq!([0, 4, 50].map(|round_trip| millis(2.0, round_trip)), [3.0, 6.0, 10.0]);
         assert_eq!(millis(0.3, 50), 0.0);
     }
 
@@ -245,10 +258,22 @@ mod tests {
     fn the_first_proposal_after_a_rest_goes_at_once_and_the_next_a_period_later() {
         let millis = Duration::from_millis;
         let mut tick = Tick { period: millis(8), next_at: millis(8), ..Tick::default() };
-        assert!(tick.due_at(false) < millis(100));
+        assert!(tick.due_at(false, millis(99)) < millis(100));
         tick.fire(millis(100));
-        assert_eq!((tick.due_at(true), tick.due_at(false)), (millis(107), millis(108)));
+        assert_eq!([true, false].map(|all| tick.due_at(all, millis(105))), [107, 108].map(millis));
         tick.fire(millis(108));
-        assert_eq!(tick.due_at(false), millis(116));
+        assert_eq!(tick.due_at(false, millis(113)), millis(116));
+    }
+
+    #[test]
+    fn a_lane_that_has_just_missed_a_tick_gets_one_of_its_own_unless_all_commits_are_late() {
+        let millis = Duration::from_millis;
+        let mut tick = Tick { period: millis(8), next_at: millis(100), ..Tick::default() };
+        tick.fire(millis(101));
+        assert!(tick.due_at(false, millis(99)) <= millis(103));
+        tick.fire(millis(103));
+        assert_eq!(tick.due_at(true, millis(102)), millis(108), "its next round waits like any other");
+        tick.follow_lag(millis(64));
+        assert_eq!(tick.due_at(true, millis(99)), millis(108));
     }
 }
