@@ -128,3 +128,7 @@ We had guessed from the first run that relief came too late. Relief that follows
 The new rule ended the refusals, but not the moves: the first two stages had 85 handovers, and loading had 8. The median second's p99 was 47.
 The silence cost a longest wait of 1,447 to 1,508 ms, and 2.8 s for a watcher. The repair took 105 s. Recorded clients' 35,461 posts and 141,147 runs broke no promise.
 An event took 181 µs of the lanes, 55 of Raft, 42 of the clients' thread, 41 of the log, 36 for watchers, 30 of the links and 27 for the state, and 3.9 packets.
+
+## 5. Hop by hop
+
+See [where the time goes](where-the-time-goes.md).

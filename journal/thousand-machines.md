@@ -3,6 +3,15 @@
 The first release never formed on 1,000 machines that started together, and its control group collapsed at about 3,400 nodes. This is the first run
 at that size with the new control plane and with one node on each machine. [Another entry](fleet-runs.md#figures-before-040) has the tables and the method.
 
+## The questions for 0.6.0
+
+One machine cannot hold a hundred nodes with a core each, and charges nothing for their packets. These were written down before their machines were started.
+
+| Question | Smallest set-up that answers it |
+|---|---|
+| 1. With calm placement and one window, do one-core machines hold 150 events a second each? Do they keep every promise through faults, and are they well 30 s after twice that rate? Where does their time go? | A hundred |
+| 2. If so, do ten times as many hold 100,000 a second, and keep every promise through faults under load? | A thousand |
+
 ## The curve
 
 | One-core virtual machines | 10 | 100 | 1,000 |
