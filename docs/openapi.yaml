@@ -813,6 +813,45 @@ paths:
                   last: { type: integer, format: int64, description: "The newest entry's `seq`, or 0" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/issuers:
+    get:
+      operationId: listIssuers
+      summary: The identity providers, with one item for each audience
+      responses:
+        "200":
+          description: All of them
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  issuers: { type: array, items: { $ref: "#/components/schemas/Issuer" } }
+                  next: { $ref: "#/components/schemas/Next" }
+        default: { $ref: "#/components/responses/Error" }
+    put:
+      operationId: addIssuer
+      summary: Take a provider's tokens for one audience, or change what they allow; safe to repeat
+      description: See `sign-in.md`. It gets 400 if a new provider's keys cannot be fetched, and until an upgrade from 0.5.0 is finalized.
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/IssuerTerms" } } }
+      responses:
+        "200":
+          description: It is stored
+          content: { application/json: { schema: { $ref: "#/components/schemas/Issuer" } } }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: removeIssuer
+      summary: Refuse a provider's tokens; safe to repeat
+      parameters:
+        - { name: url, in: query, required: true, schema: { type: string } }
+        - { name: audience, in: query, schema: { type: string }, description: "Without it, all are removed" }
+      responses:
+        "200":
+          description: With the number of audiences that this request has removed
+          content: { application/json: { schema: { type: object, properties: { removed: { $ref: "#/components/schemas/Count" } } } } }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/cluster/nodes/{name}:
     parameters: [$ref: "#/components/parameters/name"]
     delete:
@@ -1086,6 +1125,27 @@ components:
     Next: { description: "The next page's `after`, or null", oneOf: [{ type: string }, { type: integer, format: int64 }, { type: "null" }] }
     Count: { type: integer, format: int64, minimum: 0 }
     Name: { type: string, pattern: "^[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}$" }
+    IssuerTerms:
+      type: object
+      description: In `space`, `user` and `can`, `{NAME}` stands for the token's claim of that name
+      required: [url, audience, space, can]
+      properties:
+        url: { type: string, description: "The provider's, which its tokens have as `iss`" }
+        audience: { type: string, description: "What they have as `aud`" }
+        space: { type: string }
+        user: { type: string, default: "{sub}" }
+        can: { type: array, items: { type: string }, description: "Rights, but not `deploy`" }
+        claims: { type: array, items: { type: string }, description: Those that handlers and queries see }
+        tenant: { type: integer, format: int64, minimum: 0, default: 0, description: "That of tokens without the claim `tidewell_tenant`" }
+    Issuer:
+      allOf:
+        - $ref: "#/components/schemas/IssuerTerms"
+        - type: object
+          properties:
+            keys:
+              type: array
+              items: { type: object, properties: { id: { type: [string, "null"] }, algorithm: { enum: [RS256, ES256, EdDSA] } } }
+            trouble: { type: [string, "null"], description: "Why this node's last request for the keys failed, if it did" }
     Change:
       description: What an `onChange` handler gets
       type: object

@@ -6,6 +6,7 @@ import type { ClusterHistoryEntry } from "./cluster.js";
 import type { Untyped } from "./context.js";
 import type { Deployment, ListedProgram } from "./deployment.js";
 import { ConflictError, UnavailableError } from "./errors.js";
+import type { Issuer, IssuerTerms } from "./issuers.js";
 import { stringify } from "./json.js";
 import { checkedId, checkedName } from "./names.js";
 import { Nodes } from "./nodes.js";
@@ -106,6 +107,25 @@ export class Admin {
   clusterHistory(options: CallOptions & { after?: number } = {}): AsyncGenerator<ClusterHistoryEntry> {
     const query = { after: `${options.after ?? 0}`, limit: "1000" };
     return this.#pages("/v1/cluster/history", "entries", query, options);
+  }
+
+  /** The identity providers, once for each audience. */
+  issuers(options: CallOptions = {}): AsyncGenerator<Issuer> {
+    return this.#pages("/v1/issuers", "issuers", {}, options);
+  }
+
+  /** Takes a provider's tokens for one audience, or changes what they allow. */
+  addIssuer(terms: IssuerTerms, options: CallOptions = {}): Promise<Issuer> {
+    return this.#request(
+      { method: "PUT", path: "/v1/issuers", body: stringify(terms), gives: "keys" },
+      options,
+    );
+  }
+
+  /** Without `audience`, for all of them. */
+  async removeIssuer(url: string, options: CallOptions & { audience?: string } = {}): Promise<void> {
+    const path = `/v1/issuers?${new URLSearchParams({ url, audience: options.audience ?? "" })}`;
+    await this.#request({ method: "DELETE", path, gives: "removed" }, options);
   }
 
   /** The number of whoever has the name now, for `signToken`. */

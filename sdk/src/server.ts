@@ -6,6 +6,7 @@ import { checkedTenant } from "./tenants.js";
 export * from "./admin.js";
 export type * from "./cluster.js";
 export type * from "./deployment.js";
+export type * from "./issuers.js";
 export type * from "./usage.js";
 
 export type Right =

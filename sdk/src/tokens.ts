@@ -79,7 +79,8 @@ export class Caller {
 }
 
 function holderOf(token: string): string {
-  return `${tenantOf(token)} ${claimsOf(token).sub}`;
+  const { iss, sub } = claimsOf(token);
+  return JSON.stringify([tenantOf(token), iss, sub]);
 }
 
 export function expiryOf(token: string): number {
@@ -94,14 +95,24 @@ export function expiryOf(token: string): number {
 export function tenantOf(token: string): number | undefined {
   try {
     const claims = claimsOf(token);
-    return claims.admin === true ? undefined : (claims.tidewell_tenant ?? 0);
+    // A provider's token has an audience, and its `admin` means something else.
+    return claims.admin === true && claims.aud === undefined ? undefined : (claims.tidewell_tenant ?? 0);
   } catch {
     // A node will say what is wrong with it.
     return 0;
   }
 }
 
-function claimsOf(token: string): { sub?: string; exp?: number; admin?: boolean; tidewell_tenant?: number } {
+interface Said {
+  iss?: string;
+  aud?: unknown;
+  sub?: string;
+  exp?: number;
+  admin?: boolean;
+  tidewell_tenant?: number;
+}
+
+function claimsOf(token: string): Said {
   try {
     return { ...JSON.parse(decode(token.split(".")[1] ?? "")) };
   } catch (cause) {

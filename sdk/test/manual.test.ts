@@ -12,6 +12,7 @@ import { copyFileSync, mkdirSync, readdirSync, readFileSync, writeFileSync } fro
 import { dirname, join } from "node:path";
 import { type TestContext, test } from "node:test";
 import { Client } from "tidewell";
+import { Provider } from "./provider.js";
 import { BINARY, ENV, eventually, ROOT, reservePorts, run, Service, scratchFolder } from "./support.js";
 
 const CODE_BLOCK = /^```(.*)\n([\s\S]*?)^```$/gm;
@@ -27,6 +28,8 @@ await run(join(ROOT, "scripts/package"), [dirname(BINARY), release]);
 
 class Reader {
   folder = scratchFolder();
+  /** What a reader would put in place of a sample's words. */
+  readonly ownWords = new Map<string, string>();
   /** The registry is asked only for what npm's cache lacks. */
   #env: NodeJS.ProcessEnv = {
     ...ENV,
@@ -44,7 +47,7 @@ class Reader {
   async follow(info: string, text: string): Promise<void> {
     const [language, ...words] = info.split(" ");
     const setting = (name: string) => words.find((word) => word.startsWith(`${name}=`))?.split("=")[1];
-    const path = setting("file") ?? /^\/\/ (\S+\.[jt]s)\n/.exec(text)?.[1];
+    const path = setting("file") ?? /^(?:\/\/|#) (\S+\.(?:[jt]s|py))\n/.exec(text)?.[1];
     if (language === "text" || words.includes("skip")) return;
     if (path) return this.#save(path, this.#onOwnPorts(text), setting("prints"));
     assert.equal(language, "sh", `this block is neither saved nor run:\n${text}`);
@@ -81,7 +84,8 @@ class Reader {
   }
 
   #onOwnPorts(text: string): string {
-    return text
+    return [...this.ownWords]
+      .reduce((text, [word, own]) => text.replaceAll(word, own), text)
       .replace(/\b(7399|740\d)\b/g, (port) => `${this.port + Number(port) - PAGE_PORT}`)
       .replace(/^tidewell dev\b/, `$& --port ${this.port}`)
       .replace(/^tidewell cluster up\b/, `$& --threads 2 --port ${this.port + 1}`);
@@ -124,8 +128,9 @@ class Reader {
   }
 }
 
-async function read(t: TestContext, page: string): Promise<Reader> {
+async function read(t: TestContext, page: string, prepare?: (reader: Reader) => unknown): Promise<Reader> {
   const reader = new Reader(await reservePorts());
+  await prepare?.(reader);
   t.after(() => reader.stop());
   const blocks = [...readFileSync(join(ROOT, page), "utf8").matchAll(CODE_BLOCK)];
   for (const [, info = "", text = ""] of blocks) await reader.follow(info, text);
@@ -145,6 +150,14 @@ for (const page of [
 ]) {
   test(`${page} works as written`, async (t) => void (await read(t, page)));
 }
+
+test("docs/sign-in.md works as written", async (t) => {
+  const provider = await Provider.start(t);
+  const { idToken } = await provider.signIn("ada");
+  await read(t, "docs/sign-in.md", ({ ownWords }) =>
+    ownWords.set("https://login.example.com", provider.url).set("$ID_TOKEN", idToken),
+  );
+});
 
 test("docs/tutorial.md works as written, and ends with a server that the page can use", async (t) => {
   const { port } = await read(t, "docs/tutorial.md");

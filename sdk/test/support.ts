@@ -6,6 +6,7 @@ import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
+import type { TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
@@ -106,7 +107,13 @@ export const FORBIDDEN = class {
   }
 } as never as typeof WebSocket;
 
-export type Node = { name: string; role: "both" | "store" | "executor"; url: string; pid: number };
+export type Node = {
+  name: string;
+  role: "both" | "store" | "executor";
+  url: string;
+  pid: number;
+  command: string[];
+};
 
 export class Cluster {
   #spaces = 0;
@@ -144,6 +151,15 @@ export class Cluster {
   client(space: string, options: Partial<ClientOptions> = {}): Client {
     const url = this.nodes.map((node) => node.url);
     return new Client({ url, space, token: this.token, timeoutMs: PATIENCE_MS, WebSocket, ...options });
+  }
+
+  /** It comes back with its folder, and runs until the test ends. */
+  async crashAndRestart(t: TestContext, { pid, url, command: [program = "", ...args] }: Node): Promise<void> {
+    process.kill(pid, "SIGKILL");
+    await eventually("the node's end", () => fetch(`${url}/healthz`).then(() => false, Boolean));
+    await sleep(500);
+    const node = new Service(program, args);
+    t.after(() => node.stop("SIGKILL"));
   }
 
   stop(): Promise<void> {

@@ -93,6 +93,8 @@ enum Command {
     Status(status::Status),
     /// Sign a token
     Token(token::Token),
+    /// List, add or remove the identity providers whose tokens the cluster takes
+    Issuers(commands::issuers::Issuers),
     /// Run a cluster on this machine, or change a cluster's members
     #[command(subcommand)]
     Cluster(Cluster),
@@ -227,6 +229,7 @@ fn run(command: Command) -> Result<()> {
         Command::Restore(command) => command.run(),
         Command::Status(command) => command.run(),
         Command::Token(command) => command.run(),
+        Command::Issuers(command) => command.run(),
         Command::Cluster(Cluster::Up(command)) => command.run(),
         Command::Cluster(Cluster::Add(command)) => command.run(),
         Command::Cluster(Cluster::Remove(command)) => command.run(),

@@ -50,6 +50,11 @@ pub trait Backend: Send + Sync + 'static {
         Box::pin(std::future::ready(None))
     }
 
+    /// The body of a small JSON document outside the cluster, or else why there is none.
+    fn fetch(&self, _url: hyper::Uri) -> BoxFuture<'_, Result<bytes::Bytes, String>> {
+        Box::pin(std::future::ready(Err("this node makes no requests".into())))
+    }
+
     /// Why the node should not be sent requests, if it should not. Anyone may read the reason.
     fn readiness(&self) -> Result<(), String>;
 

@@ -47,6 +47,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::departure::{Departure, Phase};
 
+pub use auth::issuers::{Issuer, canonical as canonical_issuer};
 pub use auth::{Claims, Rights, TokenKey};
 pub use backend::{Backend, CompileError, TrafficSurvey};
 pub use calls::PATIENCE;
@@ -114,7 +115,11 @@ impl Gateway {
         tls: Option<TlsAcceptor>,
     ) {
         let _writers = live::Writers::start(live::keep_up(self.clone()));
-        tokio::join!(self.calls.keep_time(), server::accept(self.clone(), listener, max_connections, tls));
+        tokio::join!(
+            self.calls.keep_time(),
+            auth::issuers::keep_up(&self),
+            server::accept(self.clone(), listener, max_connections, tls)
+        );
     }
 
     /// Like [`Gateway::serve`], for connections that are no sockets. It starts no thread.

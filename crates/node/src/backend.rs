@@ -87,6 +87,10 @@ impl Backend for NodeBackend {
         Box::pin(async { Some(parts.surveyor.survey(nodes?).await) })
     }
 
+    fn fetch(&self, url: http::Uri) -> BoxFuture<'_, Result<bytes::Bytes, String>> {
+        Box::pin(async { crate::fetch::json(url, self.clock).await.map_err(|error| format!("{error:#}")) })
+    }
+
     fn readiness(&self) -> Result<(), String> {
         self.readiness_of_parts().map_err(|reason| match self.switchboard.mismatch.complaint() {
             Some(complaint) => format!("{complaint} ({reason})"),

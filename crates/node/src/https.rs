@@ -4,11 +4,13 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use rustls::ServerConfig;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls_platform_verifier::BuilderVerifierExt;
 
+use crate::clock::Clock;
 use crate::files;
 
 /// Makes ring the process's cryptography for TLS. Calling it again does nothing.
@@ -19,6 +21,17 @@ pub fn install_cryptography() {
 pub(crate) fn cryptography() -> CryptoProvider {
     #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but needs no further C library")]
     rustls::crypto::ring::default_provider()
+}
+
+/// Only a secure one needs the system's certificates.
+pub(crate) fn client_config(is_secure: bool, clock: Clock) -> Result<ClientConfig, rustls::Error> {
+    let tls = ClientConfig::builder_with_details(cryptography().into(), Arc::new(clock))
+        .with_safe_default_protocol_versions()?;
+    let tls = match is_secure {
+        true => tls.with_platform_verifier()?,
+        false => tls.with_root_certificates(RootCertStore::empty()),
+    };
+    Ok(tls.with_no_client_auth())
 }
 
 pub(crate) fn server_config(chain_file: &Path, key_file: &Path) -> anyhow::Result<Arc<ServerConfig>> {

@@ -15,6 +15,7 @@ mod clients;
 mod clock;
 pub mod cores;
 mod crowding;
+mod fetch;
 mod files;
 mod https;
 mod lanes;

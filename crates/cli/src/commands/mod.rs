@@ -10,6 +10,7 @@ pub mod finalize;
 pub mod give_up;
 pub mod history;
 pub mod hook;
+pub mod issuers;
 pub mod logs;
 pub mod members;
 mod pages;

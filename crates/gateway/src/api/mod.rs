@@ -10,6 +10,7 @@ mod faults;
 mod graph;
 mod handshake;
 mod hooks;
+mod issuers;
 mod operations;
 mod pending;
 mod programs;
@@ -20,7 +21,6 @@ mod route;
 mod scope;
 mod secret_change;
 mod secrets;
-#[allow(dead_code)]
 pub mod settings;
 mod snapshots;
 mod spaces;
@@ -37,7 +37,7 @@ use bytes::Bytes;
 use http_body_util::{Either, Full, StreamBody};
 use hyper::StatusCode;
 use hyper::body::Incoming;
-use hyper::header::{ALLOW, CONNECTION, HeaderValue};
+use hyper::header::{ALLOW, AUTHORIZATION, CONNECTION, HeaderValue};
 use serde::Serialize;
 use serde_json::json;
 use tidewell_model::backup::PinnedRead;
@@ -71,6 +71,11 @@ pub async fn answer(gateway: &Arc<Gateway>, request: hyper::Request<Incoming>) -
         while gateway.backend.now().is_unwitnessed && started.elapsed() < WAIT_FOR_A_WITNESS {
             tokio::time::sleep(WAIT_FOR_A_WITNESS / 500).await;
         }
+    }
+    if let Some(news) =
+        gateway.tokens.news_for(head.headers.get(AUTHORIZATION), || gateway.backend.id_for_tokens())
+    {
+        news.await;
     }
     let plain =
         |reply: Answer| reply.unwrap_or_else(|e| error_reply(&e)).map(|body| Either::Left(body.into()));
@@ -278,6 +283,9 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Head<'_>, body: &mut
         Route::Traffic => Box::pin(traffic::of_cluster(gateway, &*admit()?)).await,
         Route::Cluster => Box::pin(cluster::status(gateway, &*admit()?)).await,
         Route::ClusterHistory => Box::pin(cluster::history(gateway, &*admit()?, query)).await,
+        Route::Issuers => Box::pin(issuers::list(gateway, &*admit()?, query)).await,
+        Route::AddIssuer => Box::pin(issuers::add(gateway, &*admit()?, body)).await,
+        Route::RemoveIssuer => Box::pin(issuers::remove(gateway, &*admit()?, query)).await,
         Route::Spaces => Box::pin(spaces::list(gateway, &*admit()?, query)).await,
         Route::AllUsage => Box::pin(usage::of_all(gateway, &*admit()?, query)).await,
         Route::Found => Box::pin(cluster::found(gateway, &*admit()?)).await,

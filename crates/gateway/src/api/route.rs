@@ -22,6 +22,9 @@ pub enum Route<'a> {
     Resume,
     GiveUp,
     Finalize,
+    Issuers,
+    AddIssuer,
+    RemoveIssuer,
     Cut,
     BackupRows,
     BackupRenewal,
@@ -127,6 +130,9 @@ impl<'a> Route<'a> {
             ("POST", "/v1/cluster/resume") => Self::Resume,
             ("POST", "/v1/cluster/give-up") => Self::GiveUp,
             ("POST", "/v1/cluster/finalize") => Self::Finalize,
+            ("GET", "/v1/issuers") => Self::Issuers,
+            ("PUT", "/v1/issuers") => Self::AddIssuer,
+            ("DELETE", "/v1/issuers") => Self::RemoveIssuer,
             ("POST", "/v1/backup") => Self::Cut,
             ("POST", "/v1/backup/rows") => Self::BackupRows,
             ("POST", "/v1/backup/renew") => Self::BackupRenewal,
@@ -164,6 +170,7 @@ impl<'a> Route<'a> {
             | Self::Resume
             | Self::GiveUp
             | Self::Finalize => "cluster",
+            Self::Issuers | Self::AddIssuer | Self::RemoveIssuer => "cluster",
             Self::InjectFault | Self::ClearFaults => "faults",
             Self::Cut
             | Self::BackupRows
@@ -214,6 +221,8 @@ impl<'a> Route<'a> {
             Self::Spaces
                 | Self::ClusterHistory
                 | Self::AllUsage
+                | Self::Issuers
+                | Self::RemoveIssuer
                 | Self::UploadPart(_)
                 | Self::Space(
                     _,

@@ -1,6 +1,7 @@
 //! Who is asking, and what they may do. Every check is made before the cluster is called, so a
 //! refusal says nothing about what exists.
 
+pub mod issuers;
 mod rights;
 mod token;
 mod verifier;

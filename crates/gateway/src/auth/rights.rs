@@ -85,7 +85,11 @@ impl Rights {
         self.0.iter().any(|grant| grant.right == right && subject.starts_with(grant.prefix.as_str()))
     }
 
-    fn from_items<'a>(items: impl Iterator<Item = &'a str>) -> Result<Self, String> {
+    pub(crate) fn texts(&self) -> Vec<String> {
+        self.0.iter().map(Grant::to_string).collect()
+    }
+
+    pub(super) fn from_items<'a>(items: impl Iterator<Item = &'a str>) -> Result<Self, String> {
         items.map(str::parse).collect::<Result<_, _>>().map(Self)
     }
 }
@@ -100,7 +104,7 @@ impl FromStr for Rights {
 
 impl Serialize for Rights {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(self.0.iter().map(Grant::to_string))
+        serializer.collect_seq(self.texts())
     }
 }
 

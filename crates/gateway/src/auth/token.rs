@@ -1,6 +1,7 @@
-//! Tokens: JWTs signed with HMAC-SHA256.
+//! What a token says, and the cluster's own tokens: JWTs signed with HMAC-SHA256.
 
 use std::fmt;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
@@ -11,6 +12,7 @@ use tidewell_model::ids::excerpt;
 use tidewell_model::message::Issued;
 use tidewell_model::{ApiError, ErrorCode, Json, Name, Now, Proven, Tenant, Text, UnixMs, User, limits};
 
+use super::issuers::Voucher;
 use super::{Right, Rights};
 
 /// The user of admin tokens. No other token may bear it, or it would share their keys and events.
@@ -132,9 +134,12 @@ pub struct Claims {
     /// `sub` with `shown`, once those are checked.
     #[serde(skip)]
     caller: Option<User>,
-    /// It is signed with [`TokenKey::of_cluster`].
+    /// It is signed with [`TokenKey::of_cluster`], or otherwise known to be younger than the cluster.
     #[serde(skip)]
     has_own_key: bool,
+    /// For an identity provider's token.
+    #[serde(skip)]
+    voucher: Option<Weak<Voucher>>,
 }
 
 impl Claims {
@@ -151,6 +156,7 @@ impl Claims {
             shown: None,
             caller: None,
             has_own_key: false,
+            voucher: None,
         }
     }
 
@@ -178,7 +184,8 @@ impl Claims {
 
     /// What a token says of itself, for a client that has no key to check it with.
     pub fn calls_itself_admin(token: &str) -> bool {
-        jsonwebtoken::dangerous::insecure_decode::<Self>(token).is_ok_and(|data| data.claims.admin)
+        jsonwebtoken::dangerous::insecure_decode::<Self>(token)
+            .is_ok_and(|data| data.header.alg == Algorithm::HS256 && data.claims.admin)
     }
 
     /// The same of its end.
@@ -191,16 +198,42 @@ impl Claims {
         Self { iat: Some(seconds.into()), ..self }
     }
 
+    pub(super) fn timed(
+        self,
+        exp: serde_json::Number,
+        nbf: Option<f64>,
+        iat: Option<serde_json::Number>,
+    ) -> Self {
+        Self { exp, nbf, iat, ..self }
+    }
+
+    pub(super) fn vouched_by(self, voucher: &Arc<Voucher>, is_younger_than_cluster: bool) -> Self {
+        Self { voucher: Some(Arc::downgrade(voucher)), has_own_key: is_younger_than_cluster, ..self }
+    }
+
+    /// Its provider's key or terms have changed since it was verified.
+    pub(super) fn is_outdated(&self) -> bool {
+        self.voucher.as_ref().is_some_and(|voucher| voucher.strong_count() == 0)
+    }
+
+    /// A token that does not say in seconds counts as old.
+    fn second_of_issue(&self) -> f64 {
+        self.iat.as_ref().and_then(|iat| iat.as_f64()).filter(|&iat| iat < LAST_SECOND).unwrap_or_default()
+    }
+
+    pub(super) fn is_issued_since(&self, second: u64) -> bool {
+        self.second_of_issue() >= second as f64
+    }
+
     pub fn for_tenant(self, tenant: Tenant) -> Self {
         Self { tenant: (tenant != 0).then_some(tenant), ..self }
     }
 
-    /// `None` for the admin, whose token serves every tenant. A token that does not say in seconds counts as old.
+    /// `None` for the admin, whose token serves every tenant.
     pub(crate) fn issued(&self) -> Option<Issued> {
-        let seconds = || self.iat.as_ref()?.as_f64().filter(|&iat| iat < LAST_SECOND);
         let at = || match self.has_own_key {
             true => Issued::WITH_OWN_KEY,
-            false => (seconds().unwrap_or_default() * 1000.0) as UnixMs,
+            false => (self.second_of_issue() * 1000.0) as UnixMs,
         };
         (!self.admin).then(|| Issued::Token(self.tenant.unwrap_or(0), at()))
     }
@@ -227,6 +260,12 @@ impl Claims {
 
     /// Clients take a 401 as final, so in a doubt it needs a flaw that holds at every possible time.
     pub(crate) fn check_time(&self, now: Now) -> Result<(), ApiError> {
+        if self.is_outdated() {
+            return Err(ApiError::new(
+                ErrorCode::Unavailable,
+                "its issuer has changed, so show the token again",
+            ));
+        }
         let Some(flaw) = self.flaw_between(now.wall, now.wall) else { return self.check_late_end(now) };
         if now.doubt.is_wide() && self.flaw_between(now.floor(), now.doubt.ceiling(now.wall)).is_none() {
             // The npm package renews its token on these first words.

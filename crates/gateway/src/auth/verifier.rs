@@ -1,6 +1,7 @@
 //! Checks the tokens of requests. A signature is checked once and remembered; times always are.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use hyper::header::HeaderValue;
 use quick_cache::Weighter;
@@ -8,6 +9,7 @@ use quick_cache::sync::Cache;
 use tidewell_model::cluster::ClusterId;
 use tidewell_model::{ApiError, Now};
 
+use super::issuers::{Issuers, Refusal, is_a_providers};
 use super::token::unauthorized;
 use super::{Claims, TokenKey};
 
@@ -15,6 +17,8 @@ use super::{Claims, TokenKey};
 const CACHE_BYTES: u64 = 32 << 20;
 const EXPECTED_TOKENS: usize = 4096;
 const SCHEME: &[u8] = b"Bearer ";
+/// For the control group to tell of an issuer, and for that to tell of a key.
+const WAIT_FOR_NEWS: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 struct ByMemory;
@@ -27,12 +31,17 @@ impl Weighter<Box<[u8]>, Arc<Claims>> for ByMemory {
 
 pub struct Verifier {
     key: TokenKey,
+    pub(crate) issuers: Issuers,
     signed: Cache<Box<[u8]>, Arc<Claims>, ByMemory>,
 }
 
 impl Verifier {
     pub fn new(key: TokenKey) -> Self {
-        Self { key, signed: Cache::with_weighter(EXPECTED_TOKENS, CACHE_BYTES, ByMemory) }
+        Self {
+            key,
+            issuers: Issuers::default(),
+            signed: Cache::with_weighter(EXPECTED_TOKENS, CACHE_BYTES, ByMemory),
+        }
     }
 
     /// Takes the value of an `Authorization` header, and the id of the cluster, if that has a key of its own.
@@ -42,13 +51,28 @@ impl Verifier {
         now: Now,
         cluster: impl FnOnce() -> Option<ClusterId>,
     ) -> Result<Arc<Claims>, ApiError> {
-        let header = header.map(HeaderValue::as_bytes).unwrap_or_default();
-        match header.split_at_checked(SCHEME.len()) {
-            Some((scheme, token)) if scheme.eq_ignore_ascii_case(SCHEME) => {
-                self.verify(token.trim_ascii(), now, cluster)
-            }
-            _ => Err(unauthorized("send a token, as in `Authorization: Bearer TOKEN`")),
-        }
+        let missing = || unauthorized("send a token, as in `Authorization: Bearer TOKEN`");
+        self.verify(token_in(header).ok_or_else(missing)?, now, cluster)
+    }
+
+    /// Waits for what would settle a provider's token whose issuer or key is not known yet, if the header has one.
+    pub fn news_for<'a>(
+        &'a self,
+        header: Option<&'a HeaderValue>,
+        cluster: impl Fn() -> Option<ClusterId> + 'a,
+    ) -> Option<impl Future<Output = ()> + 'a> {
+        let token = token_in(header).filter(|token| is_a_providers(token))?;
+        let doubt = move || self.open(token, &cluster).err()?.doubt;
+        let first = doubt()?;
+        Some(Box::pin(async move {
+            let settle = async {
+                first.look_ends().await;
+                if let Some(second) = doubt().filter(|it| !it.has_subject_of(&first)) {
+                    second.look_ends().await;
+                }
+            };
+            _ = tokio::time::timeout(WAIT_FOR_NEWS, settle).await;
+        }))
     }
 
     fn verify(
@@ -57,17 +81,31 @@ impl Verifier {
         now: Now,
         cluster: impl FnOnce() -> Option<ClusterId>,
     ) -> Result<Arc<Claims>, ApiError> {
-        let claims = match self.signed.get(token) {
-            Some(claims) => claims,
-            None => {
-                let claims = Arc::new(self.key.open(token, cluster())?);
-                self.signed.insert(token.into(), claims.clone());
-                claims
-            }
-        };
+        let claims = self.open(token, cluster).map_err(|refusal| refusal.error)?;
         claims.check_time(now)?;
         Ok(claims)
     }
+
+    fn open(
+        &self,
+        token: &[u8],
+        cluster: impl FnOnce() -> Option<ClusterId>,
+    ) -> Result<Arc<Claims>, Refusal> {
+        if let Some(claims) = self.signed.get(token).filter(|claims| !claims.is_outdated()) {
+            return Ok(claims);
+        }
+        let claims = Arc::new(match is_a_providers(token) {
+            true => self.issuers.open(token, cluster())?,
+            false => self.key.open(token, cluster())?,
+        });
+        self.signed.insert(token.into(), claims.clone());
+        Ok(claims)
+    }
+}
+
+fn token_in(header: Option<&HeaderValue>) -> Option<&[u8]> {
+    let (scheme, token) = header?.as_bytes().split_at_checked(SCHEME.len())?;
+    scheme.eq_ignore_ascii_case(SCHEME).then(|| token.trim_ascii())
 }
 
 #[cfg(test)]

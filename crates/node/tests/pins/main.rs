@@ -65,6 +65,15 @@ fn what_copies_encode_has_not_changed() {
 }
 
 #[test]
+fn what_the_gateway_keeps_among_the_settings_has_not_changed() {
+    #[derive(Serialize, serde::Deserialize)]
+    enum Pinned {
+        Issuer(tidewell_gateway::Issuer),
+    }
+    compare("gateway", lines_of::<Pinned>());
+}
+
+#[test]
 fn what_rows_can_hold_has_not_changed() {
     compare("rows", lines_of::<tidewell_store::Pinned>());
 }

@@ -17,8 +17,6 @@ use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use rustls::pki_types::UnixTime;
 use rustls::time_provider::TimeProvider;
-use rustls::{ClientConfig, RootCertStore};
-use rustls_platform_verifier::BuilderVerifierExt;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, watch};
@@ -29,7 +27,7 @@ use tower_service::Service;
 use super::Reach;
 use super::inflow::Inflow;
 use crate::clock::Clock;
-use crate::https::cryptography;
+use crate::https::client_config;
 use crate::store::resolver::Resolver;
 
 /// For the look-up, TCP and TLS together. The host is not at work on an answer yet, so a request's timeout does not apply.
@@ -58,14 +56,8 @@ pub struct Dialler(HttpsConnector<Connector>);
 
 impl Dialler {
     pub fn new(is_secure: bool, reach: Reach, clock: Clock) -> Result<Self, rustls::Error> {
-        let tls = ClientConfig::builder_with_details(cryptography().into(), Arc::new(clock))
-            .with_safe_default_protocol_versions()?;
-        let tls = match is_secure {
-            true => tls.with_platform_verifier()?,
-            false => tls.with_root_certificates(RootCertStore::empty()),
-        };
         let tcp = tcp_by(Resolver::of_the_system(reach));
-        let https = HttpsConnectorBuilder::new().with_tls_config(tls.with_no_client_auth());
+        let https = HttpsConnectorBuilder::new().with_tls_config(client_config(is_secure, clock)?);
         Ok(Self(https.https_or_http().enable_http1().wrap_connector(Connector(tcp))))
     }
 

@@ -1,0 +1,118 @@
+//! What the cluster stores of an identity provider, and what its tokens then allow.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tidewell_model::cluster::ClusterId;
+use tidewell_model::settings::{Setting, Topic};
+use tidewell_model::{ApiError, Name, Tenant};
+
+use super::jwt::Jwt;
+use super::keys::Key;
+use super::template::Template;
+use crate::Backend;
+use crate::auth::{Claims, Rights};
+use crate::calls::unavailable;
+
+const TENANT_CLAIM: &str = "tidewell_tenant";
+/// No other right is within one space and harmless to its programs.
+const GRANTABLE: [&str; 5] = ["read", "write", "post", "query", "operate"];
+
+/// Its name among the settings is its URL.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Issuer {
+    pub audiences: BTreeMap<String, Terms>,
+    pub keys: Vec<Key>,
+    pub adoption: Adoption,
+}
+
+impl Setting for Issuer {
+    const TOPIC: Topic = Topic::Issuers;
+}
+
+/// Since which second a cluster has known the provider. A later token is younger than that cluster's restore.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Adoption {
+    pub cluster: Option<ClusterId>,
+    pub second: u64,
+}
+
+impl Adoption {
+    pub fn now(backend: &dyn Backend) -> Result<Self, ApiError> {
+        let now = backend.now();
+        if now.is_unwitnessed || now.doubt.is_wide() {
+            return Err(unavailable("this node is not sure of the time"));
+        }
+        Ok(Self { cluster: backend.id_for_tokens(), second: now.wall / 1000 })
+    }
+}
+
+/// What the tokens for one audience allow. `space`, `user` and each right are [`Template`]s.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    pub space: String,
+    pub user: String,
+    pub can: Vec<String>,
+    /// Those that programs see.
+    pub claims: Vec<String>,
+    /// For tokens that name none.
+    pub tenant: Tenant,
+    /// The second in which `tenant` was chosen. An older token was meant for another.
+    pub tenant_since: u64,
+}
+
+impl Terms {
+    pub fn check(&self) -> Result<(), String> {
+        let sample = |_: &str| Ok("x".to_owned());
+        let space = Name::new(&Template::parse(&self.space)?.name(sample)?);
+        let space = space.map_err(|error| format!("`space`: {}", error.message))?;
+        let user = Template::parse(&self.user)?;
+        if !self.user.contains('{') {
+            return Err("`user` needs a claim, as in \"{sub}\", or all would be one user".into());
+        }
+        Claims::user(space, &user.name(sample)?, Rights::default(), 0)?;
+        for right in &self.can {
+            let name = right.split(':').next().unwrap_or_default();
+            if !GRANTABLE.contains(&name) {
+                return Err(format!("a provider's token cannot have the right `{name}`"));
+            }
+            if Template::parse(right)?.ends_with_a_claim() {
+                return Err(format!(
+                    "{right:?} would also cover longer values: end it with a separator, such as '/'"
+                ));
+            }
+        }
+        match self.can.is_empty() || self.claims.iter().any(String::is_empty) {
+            true => Err("`can` needs a right, and each of `claims` a name".into()),
+            false => Ok(()),
+        }
+    }
+
+    /// Whether a token under these terms and one under the others could be of one user in one space.
+    pub fn may_meet(&self, other: &Self) -> bool {
+        [(&self.space, &other.space), (&self.user, &other.user)].into_iter().all(|(own, others)| {
+            Template::parse(own).and_then(|own| Ok(own.may_meet(&Template::parse(others)?))).unwrap_or(true)
+        })
+    }
+
+    /// For a token whose signature holds.
+    pub fn apply(&self, jwt: &Jwt<'_>) -> Result<Claims, String> {
+        let claim = |name: &str| jwt.text(name);
+        let space = Name::new(&Template::parse(&self.space)?.name(claim)?).map_err(|error| error.message)?;
+        let user = Template::parse(&self.user)?.name(claim)?;
+        let can = self.can.iter().map(|right| Template::parse(right)?.prefix(claim));
+        let can = Rights::from_items(can.collect::<Result<Vec<_>, _>>()?.iter().map(String::as_str))?;
+        let expiry = jwt.get("exp")?.ok_or("it has no claim `exp`")?;
+        let claims = Claims::user(space, &user, can, 0)?.timed(expiry, jwt.get("nbf")?, jwt.get("iat")?);
+        let tenant = match jwt.raw(TENANT_CLAIM) {
+            Some(_) => {
+                jwt.text(TENANT_CLAIM)?.parse().map_err(|_| format!("`{TENANT_CLAIM}` is no number"))?
+            }
+            None if claims.is_issued_since(self.tenant_since) => self.tenant,
+            None => return Err("it is from before its issuer was given this tenant, so sign in again".into()),
+        };
+        let shown = BTreeMap::from_iter(self.claims.iter().filter_map(|name| Some((name, jwt.raw(name)?))));
+        let shown = (!shown.is_empty()).then(|| serde_json::value::to_raw_value(&shown).expect("it is JSON"));
+        claims.for_tenant(tenant).showing(shown)
+    }
+}
