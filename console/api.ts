@@ -1,6 +1,7 @@
 // The HTTP API of the node that served this page.
 import { nodeUrl } from "./address.js";
 import { parse } from "./json.js";
+import { learnNodes, noteAnswer, noteRefusedToken, noteSilence } from "./reach.js";
 
 export type Problem = { code: string; message: string; stack?: string };
 export type Doc = { id: string; version: number; value?: unknown; error?: Problem };
@@ -63,7 +64,17 @@ export class Api {
         clearTimeout(timer);
         timer = wait();
       }
-      return checkedAnswer(method, response, text);
+      const [answer, leader] = [
+        checkedAnswer(method, response, text),
+        response.headers.get("tidewell-leader"),
+      ];
+      if (leader) learnNodes([leader]);
+      noteAnswer();
+      return answer;
+    } catch (error) {
+      if (error instanceof ApiError) (error.code === "unauthorized" ? noteRefusedToken : noteAnswer)();
+      else if (!this.signal.aborted && timeoutMs >= ANSWER_MS) noteSilence();
+      throw error;
     } finally {
       clearTimeout(timer);
     }

@@ -1,7 +1,10 @@
 // The nodes and shards, as the control group knows them.
+import { address } from "./address.js";
+import { type Api, ApiError } from "./api.js";
 import { badge, count, figures, group, h, muted, row, table, time } from "./dom.js";
+import { learnNodes } from "./reach.js";
 import { traffic } from "./traffic.js";
-import { polled, type View } from "./view.js";
+import { Panel, polled, type View } from "./view.js";
 
 type Member = Record<"name" | "role" | "machine" | "url" | "liveness", string> &
   Record<"up" | "draining" | "awaited" | "control", boolean> &
@@ -47,11 +50,12 @@ function nodeRow({
     ofStore(shards),
     ofStore(leads),
     count(spaces),
+    h("a", { href: address("Cluster", "", { node: name }) }, "Traffic"),
   );
 }
 
 function drawCluster({ nodes, shards, groups, short, unreported, changing }: Cluster) {
-  const headings = ["Node", "State", "Role", "Machine", "Shard copies", "Leads", "Spaces"];
+  const headings = ["Node", "State", "Role", "Machine", "Shard copies", "Leads", "Spaces", ""];
   return group(
     figures({
       "Nodes up": `${nodes.filter((node) => node.up).length} of ${nodes.length}`,
@@ -72,8 +76,33 @@ function drawHistory({ entries }: { entries: Entry[] }) {
   return table(headings, entries.map(entryRow).reverse(), "Nothing has happened yet.");
 }
 
+async function members(api: Api): Promise<Cluster> {
+  const cluster = await api.get<Cluster>("/v1/cluster");
+  learnNodes(cluster.nodes.flatMap(({ up, url }) => (up ? url : [])));
+  return cluster;
+}
+
+export const learnMembers = (api: Api) => members(api).catch(() => {});
+
+function membersPanel(api: Api) {
+  const panel = new Panel("Nodes and shards");
+  let last: Cluster | undefined;
+  const doubted = (node: Member) =>
+    node.url === location.origin ? { ...node, up: false, liveness: "no answer" } : node;
+  return panel.repeat(api.signal, async () => {
+    try {
+      last = await members(api);
+      panel.show(last, drawCluster);
+    } catch (error) {
+      if (last && !(error instanceof ApiError))
+        panel.show({ ...last, nodes: last.nodes.map(doubted) }, drawCluster);
+      throw error;
+    }
+  });
+}
+
 export const cluster: View = (api) => [
-  traffic(api),
-  polled(api, "Nodes and shards", "/v1/cluster", drawCluster),
+  ...traffic(api),
+  membersPanel(api),
   polled(api, "History", "/v1/cluster/history?limit=30", drawHistory),
 ];

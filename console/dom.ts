@@ -42,6 +42,7 @@ export const empty = (text: string) => h("p", { class: "empty" }, text);
 export const note = (text: string) => h("p", { class: "note" }, text);
 export const group = (...children: Child[]) => h("div", {}, ...children);
 export const count = (value: number) => value.toLocaleString("en");
+export const clock = (unixMs: number) => new Date(unixMs).toLocaleTimeString("sv");
 export const time = (unixMs: number) => muted(new Date(unixMs).toLocaleString("sv"));
 
 export function badge(text: string, tone: "good" | "warn" | "bad" | "plain" = "plain") {

@@ -1,9 +1,10 @@
-// One event, and the chain of events that has led to it.
+// One event, the chain of events that has led to it, and what has followed.
 import { address } from "./address.js";
 import { type Api, ApiError, isEventId, type Problem } from "./api.js";
 import { badge, type Child, code, empty, group, h, muted, note } from "./dom.js";
 import { json } from "./json.js";
 import { searchBox } from "./pager.js";
+import { trace } from "./trace.js";
 import { Panel, type View } from "./view.js";
 
 export type Cause = { parent?: string; root: string; user?: string; traceparent?: string };
@@ -15,7 +16,8 @@ const LONGEST_CHAIN = 20;
 /** An id ends with the space that has the event, and a number. */
 const spaceOf = (id: string) => id.split("~").at(-2) ?? "";
 
-const linkTo = (id: string) => h("a", { href: address("Causes", spaceOf(id), { event: id }) }, code(id));
+export const linkTo = (id: string) =>
+  h("a", { href: address("Causes", spaceOf(id), { event: id }) }, code(id));
 
 /** Nothing for an event of which no cause is known. */
 export function drawCause({ parent, root, user, traceparent }: Cause) {
@@ -74,7 +76,10 @@ export const causes: View = (api, space, name) => {
   });
   const panel = new Panel("Causes", box);
   if (id && isEventId(id))
-    return [panel.repeat(api.signal, async () => panel.show(await chainOf(api, space, id), drawChain))];
+    return [
+      panel.repeat(api.signal, async () => panel.show(await chainOf(api, space, id), drawChain)),
+      trace(api, space, id),
+    ];
   panel.show(id, () =>
     empty(
       id ? `"${id}" is not the id of an event.` : "Type an event's id, as a failure or a log line shows it.",

@@ -42,10 +42,10 @@ function drawDerived({ id, error }: Doc) {
   return h("article", {}, header, error && drawError(error));
 }
 
-type BrokenIndex = { program: string; index: string; document: string };
+type BrokenIndex = { program: string; index: string; document: string; error?: string };
 type Status = { derivedErrors: number; brokenIndexes: BrokenIndex[] };
 
-function drawIndex({ program, index, document }: BrokenIndex) {
+function drawIndex({ program, index, document, error }: BrokenIndex) {
   const header = h(
     "header",
     {},
@@ -53,7 +53,13 @@ function drawIndex({ program, index, document }: BrokenIndex) {
     badge("broken", "bad"),
     muted("an index"),
   );
-  return h("article", {}, header, note(`It cannot be read, as it has failed on the document ${document}.`));
+  return h(
+    "article",
+    {},
+    header,
+    note(`It cannot be read, as it has failed on the document ${document}.`),
+    error && group(code(error)),
+  );
 }
 
 /** The broken indexes, and the derived values that hold an error: how many, and the first if the token may read those. */

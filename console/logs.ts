@@ -7,7 +7,10 @@ import { Panel, type View } from "./view.js";
 const TONES = { debug: "plain", info: "plain", warn: "warn", error: "bad" } as const;
 const MOST_LINES = 500;
 
-type Line = Record<"program" | "origin" | "text", string> & {
+/** With its name, the origin of a query's error. */
+export const QUERY = "query ";
+
+export type Line = Record<"program" | "origin" | "text", string> & {
   number: number;
   at: number;
   level: keyof typeof TONES;
@@ -15,7 +18,7 @@ type Line = Record<"program" | "origin" | "text", string> & {
 
 function drawLines({ lines, search, space }: { lines: Line[]; search: string; space: string }) {
   const from = (event: string) =>
-    event.startsWith("@")
+    event.startsWith("@") || event.startsWith(QUERY)
       ? muted(event)
       : h("a", { class: "muted", href: address("Causes", space, { event }) }, event);
   const matches = lines.filter((it) =>

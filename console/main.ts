@@ -1,7 +1,7 @@
 // The frame: signing in, choosing a space and a view. The URL's fragment holds both choices.
 import { address, nodeUrl } from "./address.js";
 import { Api } from "./api.js";
-import { cluster } from "./cluster.js";
+import { cluster, learnMembers } from "./cluster.js";
 import { documents } from "./documents.js";
 import { button, code, empty, form, h } from "./dom.js";
 import { causes } from "./events.js";
@@ -9,6 +9,7 @@ import { failures } from "./failures.js";
 import { logs } from "./logs.js";
 import { overview } from "./overview.js";
 import { programs } from "./programs.js";
+import { noteAnswer, notice } from "./reach.js";
 import { spaces } from "./spaces.js";
 import { topSpaces, usage } from "./usage.js";
 import { followTenant, type View } from "./view.js";
@@ -74,6 +75,7 @@ function signIn() {
 
 function signOut() {
   sessionStorage.removeItem(TOKEN_KEY);
+  noteAnswer();
   render();
 }
 
@@ -113,13 +115,15 @@ function render(): void {
   const [name, view] = wanted ?? (spaceOf(token) ? ["Overview", overview] : ["Spaces", spaces]);
   const [api, path] = [new Api(token, leaving.signal), `/v1/spaces/${space}`];
   if (name in SPACE_VIEWS && NAME.test(space) && !spaceOf(token)) void followTenant(api, path, render);
+  if (!spaceOf(token) && name !== "Cluster") void learnMembers(api);
   const panels =
     name in SPACE_VIEWS && !NAME.test(space)
       ? [empty(space ? `"${space}" is not the name of a space.` : "Type the name of a space to look at.")]
       : view(api, path, space);
   document.title = `${name} · tidewell`;
-  document.body.replaceChildren(navigation(name, space), h("main", {}, ...panels));
+  document.body.replaceChildren(navigation(name, space), h("main", {}, ...panels), notice);
 }
 
 addEventListener("hashchange", render);
+addEventListener("signout", signOut);
 render();

@@ -1,18 +1,21 @@
 // Rates and latencies, from the counts that the nodes have added up.
 
-type Step = Record<"requests" | "errors" | "events" | "cpuMs", number> & { latencies: number[] };
+type Step = Record<"requests" | "errors" | "events" | "cpuMs" | "nodes", number> & { latencies: number[] };
 /** The newest step comes first. */
-export type History = { stepMs: number; boundsMs: number[]; steps: Step[] };
+export type History = { at: number; nodes: number; stepMs: number; boundsMs: number[]; steps: Step[] };
 /** Latencies are in milliseconds, and absent if there was no request. */
 export type Interval = Record<"at" | "rate" | "errorRate" | "eventRate" | "cores", number> & {
+  /** Some nodes have no past for it. */
+  isPartial: boolean;
   median?: number;
   slowest?: number;
 };
 
 /** The oldest comes first. */
-export function intervalsOf({ stepMs, boundsMs, steps }: History): Interval[] {
-  const intervals = steps.map(({ requests, errors, events, cpuMs, latencies }, age) => ({
-    at: (steps.length - age) * stepMs,
+export function intervalsOf({ at, nodes: asked, stepMs, boundsMs, steps }: History): Interval[] {
+  const intervals = steps.map(({ requests, errors, events, cpuMs, latencies, nodes }, age) => ({
+    at: at - age * stepMs,
+    isPartial: nodes < asked,
     rate: (requests * 1000) / stepMs,
     errorRate: (errors * 1000) / stepMs,
     eventRate: (events * 1000) / stepMs,

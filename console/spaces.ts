@@ -1,4 +1,4 @@
-// The cluster's spaces: the failing ones first and then the busiest, or all by name.
+// The cluster's spaces: those with the most failures first and then the busiest, or all by name.
 import { address } from "./address.js";
 import { badge, choice, count, group, h, note, row, size, table } from "./dom.js";
 import { Pager, searchBox } from "./pager.js";

@@ -1,11 +1,18 @@
-// The whole cluster's load and latency, and the nodes that do not answer. Neither needs the control group.
+// The load, latency and troubles of the cluster or of one node, and the nodes that do not answer. None needs the control group.
+import { address } from "./address.js";
 import type { Api } from "./api.js";
-import { badge, code, count, duration, figures, group, h, note, row, table } from "./dom.js";
+import { badge, code, count, duration, figures, group, h, muted, note, row, table } from "./dom.js";
 import { type History, type Interval, intervalsOf } from "./metrics.js";
 import { plot } from "./plot.js";
+import { drawTroubles, type Trouble } from "./troubles.js";
 import { Panel } from "./view.js";
 
-type Survey = History & { node: string | null; nodes: number; unreachable: string[]; unasked: string[] };
+type Survey = History & {
+  node: string | null;
+  troubles: Trouble[];
+  unreachable: string[];
+  unasked: string[];
+};
 
 /** In a large fleet with many silent nodes, a survey takes up to 7.5 s. */
 const ANSWER_MS = 10_000;
@@ -24,31 +31,53 @@ function drawReach({ node, nodes, unreachable, unasked }: Survey) {
   );
 }
 
-function draw(survey: Survey) {
+function draw([survey, only]: [Survey, string | null]) {
   const intervals = intervalsOf(survey);
-  const line = (label: string, key: keyof Interval) => ({
+  const line = (label: string, key: Exclude<keyof Interval, "at" | "isPartial">) => ({
     label,
-    points: intervals.map((interval) => ({ at: interval.at, value: interval[key] })),
+    points: intervals.map(({ at, isPartial, ...values }) => ({ at, isPartial, value: values[key] })),
   });
   const amount = (value: number) => count(Number(value.toPrecision(3)));
   const rate = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
+  const { at, nodes } = survey;
   const plots = [
-    plot("Requests per second", [line("all", "rate"), line("429 and 5xx", "errorRate")], rate),
-    plot("Latency", [line("median", "median"), line("99th percentile", "slowest")], duration),
-    plot("Events per second", [line("handled", "eventRate")], rate),
-    plot("CPU", [line("cores in use", "cores")], amount),
+    plot("Requests per second", at, [line("all", "rate"), line("429 and 5xx", "errorRate")], rate),
+    plot("Latency", at, [line("median", "median"), line("99th percentile", "slowest")], duration),
+    plot("Events per second", at, [line("handled", "eventRate")], rate),
+    plot("CPU", at, [line("cores in use", "cores")], amount),
   ];
   return group(
     drawReach(survey),
     h("div", { class: "plots" }, ...plots),
     note(
-      "Of all nodes that answer, since each one's start. A post that waits for its result counts that wait.",
+      `${only ? `These are of ${only} alone` : `These add up ${count(nodes)} nodes`}. Where a plot is shaded, a node had not started or does not answer, so a dashed line has only the others' part. A post that waits for its result counts that wait.`,
     ),
   );
 }
 
-export function traffic(api: Api): Node {
-  const panel = new Panel("Traffic");
-  const ask = async () => JSON.parse(await api.send("GET", "/v1/cluster/traffic", ANSWER_MS));
-  return panel.repeat(api.signal, async () => panel.show(await ask(), draw));
+export function traffic(api: Api): Node[] {
+  const only = new URLSearchParams(location.hash.slice(1)).get("node");
+  const scope = only
+    ? [h("b", {}, only), h("a", { href: address("Cluster", "") }, "All nodes")]
+    : [muted("Sum of all nodes")];
+  const [plots, troubles] = [new Panel("Traffic", ...scope), new Panel("When it was slow")];
+  const path = `/v1/cluster/traffic${only ? `?${new URLSearchParams({ node: only })}` : ""}`;
+  let asking: Promise<Survey> | undefined;
+  const ask = () => {
+    asking ??= api
+      .send("GET", path, ANSWER_MS)
+      .then(JSON.parse)
+      .finally(() => {
+        asking = undefined;
+      });
+    return asking;
+  };
+  const followTroubles = async () => {
+    const { troubles: found, unreachable, unasked } = await ask();
+    troubles.showUnlessInUse({ troubles: found, silent: [...unreachable, ...unasked] }, drawTroubles);
+  };
+  return [
+    plots.repeat(api.signal, async () => plots.show([await ask(), only], draw)),
+    troubles.repeat(api.signal, followTroubles),
+  ];
 }

@@ -3,6 +3,7 @@ import { address } from "./address.js";
 import { type Api, ApiError } from "./api.js";
 import { badge, choice, count, duration, group, h, muted, note, row, size, table } from "./dom.js";
 import { contains, Pager, searchBox } from "./pager.js";
+import { queryErrors } from "./queries.js";
 import { Panel, type View } from "./view.js";
 
 type Figure =
@@ -118,6 +119,7 @@ function ranking(api: Api, title: string, path: string, heading: string, pauseMs
 
 export const usage: View = (api, space) => [
   ranking(api, "Usage", `${space}/usage?by=program`, "Program", 5000),
+  queryErrors(api, space),
 ];
 
 /** Each round reads every space. */

@@ -21,7 +21,7 @@ paths:
         for 30 s, if a target has taken none of its effects for as long, or if it needs records that are `unreadable`.
         It is `overloaded` while it refuses posts because it cannot keep up. `rollbackNoticedAt` is when it was last found
         to be rolled back, in milliseconds since 1970. `derivedErrors` counts the derived values that hold an error.
-        `brokenIndexes` has each index that has failed on a document, with the first such.
+        `brokenIndexes` has each index that has failed on a document, with the first such and its error.
       responses:
         "200":
           description: The status
@@ -49,7 +49,7 @@ paths:
                   derivedErrors: { $ref: "#/components/schemas/Count" }
                   brokenIndexes:
                     type: array
-                    items: { type: object, properties: { program: { type: string }, index: { type: string }, document: { type: string } } }
+                    items: { type: object, properties: { program: { type: string }, index: { type: string }, document: { type: string }, error: { type: string } } }
         default: { $ref: "#/components/responses/Error" }
     delete:
       operationId: deleteSpace
@@ -130,6 +130,63 @@ paths:
       summary: An event's status
       parameters: [$ref: "#/components/parameters/wait"]
       responses: { "200": { $ref: "#/components/responses/Event" }, default: { $ref: "#/components/responses/Error" } }
+
+  /v1/spaces/{space}/events/{id}/trace:
+    parameters: [$ref: "#/components/parameters/space", $ref: "#/components/parameters/id"]
+    get:
+      operationId: traceEvent
+      summary: All that an event has led to, with each hop's times. It needs `operate`, and only the admin sees other spaces
+      responses:
+        "200":
+          description: The chain. What no node remembers is null
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [hops, truncated, unreachable]
+                properties:
+                  truncated: { type: boolean, description: The chain has more hops }
+                  unreachable: { type: array, items: { type: string }, description: Nodes that have not answered }
+                  hops:
+                    type: array
+                    description: The event itself comes first, and each hop before all that it has led to
+                    items:
+                      type: object
+                      required: [id, depth, space, status, timers, attempts]
+                      properties:
+                        id: { type: string }
+                        parent: { type: [string, "null"] }
+                        depth: { type: integer, format: int64 }
+                        space: { type: string }
+                        kind: { type: [string, "null"], enum: [post, send, reply, change, schedule, hook, request, null] }
+                        to: { type: [string, "null"], description: "`program/stream`, or a request's method and host" }
+                        status: { type: string, enum: [done, failed, pending, hidden, unknown], description: A request has that of its last attempt }
+                        error: { type: [string, "null"], description: The code }
+                        attempt: { type: [integer, "null"], format: int64 }
+                        node: { type: [string, "null"] }
+                        startedAt: { type: [integer, "null"], format: int64 }
+                        finishedAt: { type: [integer, "null"], format: int64 }
+                        waits:
+                          type: [object, "null"]
+                          required: [queueMs, commitMs]
+                          properties:
+                            arrivalMs: { type: integer, format: int64 }
+                            queueMs: { type: integer, format: int64 }
+                            loadMs: { type: integer, format: int64 }
+                            cpuMs: { type: number }
+                            commitMs: { type: integer, format: int64 }
+                        timers:
+                          type: array
+                          items: { type: object, properties: { to: { type: string }, dueAt: { type: integer, format: int64 } } }
+                        attempts:
+                          type: array
+                          items:
+                            type: object
+                            properties:
+                              startedAt: { type: integer, format: int64 }
+                              finishedAt: { type: integer, format: int64 }
+                              status: { type: [integer, "null"], format: int64, description: Null if no answer came }
+        default: { $ref: "#/components/responses/Error" }
 
   /v1/spaces/{space}/docs:
     parameters: [$ref: "#/components/parameters/space"]
@@ -611,7 +668,7 @@ paths:
         - { name: prefix, in: query, schema: { type: string } }
         - { name: failing, in: query, schema: { type: boolean } }
         - { name: reused, in: query, description: "Only spaces whose tenant is not 0, each with its `tenant`. A page may be empty though more follow", schema: { type: boolean } }
-        - { name: order, in: query, description: "`attention` gives one page: failing spaces, then the busiest", schema: { enum: [name, attention] } }
+        - { name: order, in: query, description: "`attention` gives one page: the spaces with the most failures, then the busiest", schema: { enum: [name, attention] } }
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/limit"
       responses:
@@ -1057,7 +1114,8 @@ paths:
   /v1/cluster/traffic:
     get:
       operationId: getTraffic
-      summary: All nodes' traffic in the last 15 minutes, and which do not answer. It needs no majority
+      summary: All nodes' traffic and troubles in the last 15 minutes, and which do not answer. It needs no majority
+      parameters: [{ name: node, in: query, description: Only this node's, schema: { type: string } }]
       responses:
         "200":
           description: The sum over the nodes that have answered
@@ -1065,12 +1123,26 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [node, nodes, unreachable, unasked, stepMs, boundsMs, steps]
+                required: [node, nodes, unreachable, unasked, at, stepMs, boundsMs, steps, troubles]
                 properties:
                   node: { type: [string, "null"], description: The node that has asked the others. Null while it joins }
                   nodes: { type: integer, format: int64 }
                   unreachable: { type: array, items: { type: string }, description: They gave no answer within 1.5 s }
                   unasked: { type: array, items: { type: string }, description: No node was found to pass the question on to them }
+                  at: { type: integer, format: int64, description: When the nodes were asked. The newest step has ended up to one step before }
+                  troubles:
+                    type: array
+                    description: When a node was slow, and why. The newest comes first
+                    items:
+                      type: object
+                      required: [node, kind, from, to, worst, event]
+                      properties:
+                        node: { type: [string, "null"] }
+                        kind: { type: string, enum: [requests, errors, event, start, pause, disk, compaction, stolen, cores, queue, overload, leaderless, cut_link, timers] }
+                        from: { type: integer, format: int64 }
+                        to: { type: integer, format: int64 }
+                        worst: { type: integer, format: int64, description: In the kind's own unit }
+                        event: { type: [string, "null"], description: The id of the slowest }
                   stepMs: { type: integer, format: int64 }
                   boundsMs: { type: array, items: { type: number }, description: Where each bucket of `latencies` ends. One more has no end }
                   steps:
@@ -1078,8 +1150,9 @@ paths:
                     description: The newest comes first
                     items:
                       type: object
-                      required: [requests, errors, events, cpuMs, latencies]
+                      required: [requests, errors, events, cpuMs, latencies, nodes]
                       properties:
+                        nodes: { type: integer, format: int64, description: How many it is the sum of }
                         requests: { type: integer, format: int64, description: Without those for monitoring }
                         errors: { type: integer, format: int64, description: Requests that got 429 or a 5xx }
                         events: { type: integer, format: int64, description: Events that their handlers completed or rejected }

@@ -44,13 +44,25 @@ test("a new console has another node's past, and names the silent nodes without 
 });
 
 test("rates and percentiles are those of each step, oldest first", () => {
-  const idle = { requests: 0, errors: 0, events: 0, cpuMs: 0, latencies: [0, 0, 0] };
-  const busy = { requests: 100, errors: 20, events: 8, cpuMs: 3000, latencies: [80, 20, 0] };
+  const idle = { requests: 0, errors: 0, events: 0, cpuMs: 0, nodes: 2, latencies: [0, 0, 0] };
+  const busy = { requests: 100, errors: 20, events: 8, cpuMs: 3000, nodes: 1, latencies: [80, 20, 0] };
   const stuck = { ...idle, requests: 2, latencies: [0, 0, 2] };
-  const none = { errorRate: 0, eventRate: 0, cores: 0 };
-  assert.deepEqual(intervalsOf({ stepMs: 2000, boundsMs: [2, 4], steps: [stuck, idle, busy] }), [
-    { at: 2000, rate: 50, errorRate: 10, eventRate: 4, cores: 1.5, median: 1.25, slowest: 3.9 },
-    { at: 4000, rate: 0, ...none, median: undefined, slowest: undefined },
-    { at: 6000, rate: 1, ...none, median: 4, slowest: 4 },
-  ]);
+  const none = { errorRate: 0, eventRate: 0, cores: 0, isPartial: false };
+  assert.deepEqual(
+    intervalsOf({ at: 6000, nodes: 2, stepMs: 2000, boundsMs: [2, 4], steps: [stuck, idle, busy] }),
+    [
+      {
+        at: 2000,
+        isPartial: true,
+        rate: 50,
+        errorRate: 10,
+        eventRate: 4,
+        cores: 1.5,
+        median: 1.25,
+        slowest: 3.9,
+      },
+      { at: 4000, rate: 0, ...none, median: undefined, slowest: undefined },
+      { at: 6000, rate: 1, ...none, median: 4, slowest: 4 },
+    ],
+  );
 });

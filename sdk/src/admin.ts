@@ -14,6 +14,7 @@ import { defaults } from "./platform.js";
 import { Lookout } from "./silence.js";
 import { checkedTenant, statusOf, Tenants } from "./tenants.js";
 import { type Caller, Tokens } from "./tokens.js";
+import type { Trace } from "./trace.js";
 import { type CallOptions, keyOf, Transport, type WriteOptions } from "./transport.js";
 import type { UsageBy, UsageOptions } from "./usage.js";
 
@@ -118,6 +119,16 @@ export class Admin {
   addIssuer(terms: IssuerTerms, options: CallOptions = {}): Promise<Issuer> {
     return this.#request(
       { method: "PUT", path: "/v1/issuers", body: stringify(terms), gives: "keys" },
+      options,
+    );
+  }
+
+  /** All that an event has led to, with each hop's times. With `operate` in place of the admin token, only within its space. */
+  trace(eventId: string, options: CallOptions = {}): Promise<Trace> {
+    const space = eventId.split("~").at(-2);
+    if (space === undefined) throw new TypeError(`${JSON.stringify(eventId)} is not an event's id`);
+    return this.#request(
+      { path: `${pathOf(space)}/events/${checkedId(eventId, "an event's id")}/trace`, gives: "hops" },
       options,
     );
   }

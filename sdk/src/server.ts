@@ -7,6 +7,7 @@ export * from "./admin.js";
 export type * from "./cluster.js";
 export type * from "./deployment.js";
 export type * from "./issuers.js";
+export type * from "./trace.js";
 export type * from "./usage.js";
 
 export type Right =

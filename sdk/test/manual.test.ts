@@ -146,6 +146,7 @@ for (const page of [
   "docs/backups.md",
   "docs/testing.md",
   "docs/schedules.md",
+  "docs/traces.md",
   "docs/webhooks.md",
 ]) {
   test(`${page} works as written`, async (t) => void (await read(t, page)));

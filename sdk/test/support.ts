@@ -125,9 +125,11 @@ export class Cluster {
     readonly nodes: Node[],
   ) {}
 
+  /** Without executors, the stores run programs too. */
   static async start(stores: number, executors: number, ...more: string[]): Promise<Cluster> {
     const folder = scratchFolder();
-    const flags = `--stores ${stores} --executors ${executors} --threads 2 --port ${await reservePorts()}`;
+    const roles = executors > 0 ? `--stores ${stores} --executors ${executors}` : `--nodes ${stores}`;
+    const flags = `${roles} --threads 2 --port ${await reservePorts()}`;
     const service = new Service(BINARY, ["cluster", "up", "--dir", folder, ...flags.split(" "), ...more]);
     await service.prints(/The cluster serves/).catch(async (error) => {
       await service.stop();

@@ -71,6 +71,8 @@ enum Command {
     Watch(watch::Watch),
     /// Print what a space's programs have logged
     Logs(logs::Logs),
+    /// Show all that an event has led to, and where the time went
+    Trace(commands::trace::Trace),
     /// List, retry or dismiss failed events and undeliverable effects
     Failures(failures::Failures),
     /// Show what a space has yet to do, or list and cancel its timers and HTTP requests
@@ -218,6 +220,7 @@ fn run(command: Command) -> Result<()> {
         Command::List(command) => command.run(),
         Command::Watch(command) => command.run(),
         Command::Logs(command) => command.run(),
+        Command::Trace(command) => command.run(),
         Command::Failures(command) => command.run(),
         Command::Queue(command) => command.run(),
         Command::Secrets(command) => command.run(),

@@ -8,16 +8,16 @@ use std::collections::VecDeque;
 use tidewell_model::message::CallId;
 use tidewell_model::request::{Docs, Refusal, Request};
 use tidewell_model::subscription::QueryResult;
-use tidewell_model::usage::Item;
 use tidewell_model::{ApiError, NodeId, Seq, mark};
 
 use crate::context::{Context, Purpose};
 use crate::ids::TopicId;
+use crate::usage::QueryUsage;
 use crate::view::View;
 
 pub enum Output {
-    Answer { asker: NodeId, call: CallId, docs: Result<Docs, ApiError>, usage: Option<Item> },
-    Result { topic: TopicId, result: QueryResult, is_personal: bool, usage: Option<Item> },
+    Answer { asker: NodeId, call: CallId, docs: Result<Docs, ApiError>, usage: Option<QueryUsage> },
+    Result { topic: TopicId, result: QueryResult, is_personal: bool, usage: Option<QueryUsage> },
 }
 
 #[derive(Default)]

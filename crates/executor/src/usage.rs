@@ -5,9 +5,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_model::request::{Docs, Request};
+use tidewell_model::request::{Docs, QueryCall, Request};
 use tidewell_model::trail::Needed;
 use tidewell_model::usage::{Counts, HOUR, Hour, Item, REPORT_PATIENCE, Report};
+use tidewell_model::version::SIXTH;
 use tidewell_model::{ApiError, ErrorCode, EventErrorCode, Millis, Name, Seq, UnixMs, mark};
 
 use crate::context::{Context, Purpose};
@@ -21,6 +22,10 @@ const FIRST_WITH_A_WAVE_AFTER: Millis = 2_000;
 /// Timeouts may run slow, so by then the wall clock is asked how long is left.
 const LOOK_AFTER: Millis = 9_000;
 const MERGED_FROM: usize = 32;
+/// Readers must not make a space write much. So it logs one error of each query in this time, and only so many in all.
+const QUIET_AFTER_AN_ERROR: Millis = 10_000;
+const ERRORS_AT_ONCE: usize = 8;
+const ERROR_BYTES: usize = 4 << 10;
 
 #[derive(Default)]
 pub struct Tally {
@@ -31,6 +36,8 @@ pub struct Tally {
     /// By whichever clock gets there first.
     alone_at: (Millis, UnixMs),
     due_at: Option<Millis>,
+    /// The programs and queries whose errors have lately been logged, and when.
+    logged: Vec<(Name, Name, Millis)>,
 }
 
 impl Tally {
@@ -76,7 +83,31 @@ impl Tally {
         self.count_item(view, cx, Item { program, counts, rests_on, query_failed_at: 0 });
     }
 
-    pub fn count_item(&mut self, view: &View, cx: &Context, item: Item) {
+    pub fn count_query(&mut self, view: &View, cx: &mut Context, QueryUsage { item, error }: QueryUsage) {
+        if let Some(error) = error.filter(|_| cx.cluster_version >= SIXTH) {
+            self.log_error(view, cx, item.program.clone(), *error);
+        }
+        self.count_item(view, cx, item);
+    }
+
+    fn log_error(&mut self, view: &View, cx: &mut Context, program: Name, (query, mut text): (Name, String)) {
+        self.logged.retain(|(.., at)| cx.now < at + QUIET_AFTER_AN_ERROR);
+        if self.logged.len() < ERRORS_AT_ONCE
+            && !self.logged.iter().any(|it| it.0 == program && it.1 == query)
+        {
+            self.logged.push((program.clone(), query.clone(), cx.now));
+            text.truncate(text.floor_char_boundary(ERROR_BYTES));
+            let request = Request::LogQueryError { epoch: view.lease.epoch, program, query, text };
+            cx.call(
+                view.lease.name.clone(),
+                request,
+                cx.now + QUIET_AFTER_AN_ERROR,
+                (NO_SPACE, Purpose::Report),
+            );
+        }
+    }
+
+    fn count_item(&mut self, view: &View, cx: &Context, item: Item) {
         if self.due_at.is_none() {
             self.begin(cx, &view.lease.name);
         }
@@ -136,20 +167,28 @@ fn merge(item: &Item, earlier: &mut Item, committed: Seq) -> bool {
 }
 
 /// It counts only once the answer leaves, since one that its lease does not let out is asked for again.
-pub fn usage_of_query(program: &Name, answer: &Result<Docs, ApiError>, seq: Seq) -> Option<Item> {
-    let has_failed = match answer {
+pub struct QueryUsage {
+    item: Item,
+    /// With the query's name.
+    error: Option<Box<(Name, String)>>,
+}
+
+pub fn usage_of_query(call: &QueryCall, answer: &Result<Docs, ApiError>, seq: Seq) -> Option<QueryUsage> {
+    let error = match answer {
         Err(error) if error.code == ErrorCode::NotFound || error.code.is_retryable() => return None,
-        Err(_) => true,
+        Err(error) => Some(error.message.clone()),
         Ok(Docs { docs, .. }) => docs
             .iter()
             .filter_map(|(_, found)| found.as_ref()?.value.as_ref().err())
-            .any(|error| error.code != EventErrorCode::Rejected),
+            .find(|error| error.code != EventErrorCode::Rejected)
+            .map(|error| {
+                [&error.message].into_iter().chain(&error.stack).cloned().collect::<Vec<_>>().join("\n")
+            }),
     };
-    let counts = Counts { queries: 1, failed_queries: has_failed.into(), ..Counts::default() };
-    Some(Item {
-        program: program.clone(),
-        counts,
-        rests_on: seq,
-        query_failed_at: if has_failed { seq } else { 0 },
+    let counts = Counts { queries: 1, failed_queries: error.is_some().into(), ..Counts::default() };
+    let query_failed_at = if error.is_some() { seq } else { 0 };
+    Some(QueryUsage {
+        item: Item { program: call.program.clone(), counts, rests_on: seq, query_failed_at },
+        error: error.map(|text| Box::new((call.name.clone(), text))),
     })
 }

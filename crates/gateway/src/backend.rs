@@ -6,7 +6,8 @@ use futures_util::future::BoxFuture;
 use tidewell_model::cluster::{Answer, Question};
 use tidewell_model::program::Code;
 use tidewell_model::settings::Settings;
-use tidewell_model::traffic::Traffic;
+use tidewell_model::trace::{Detail, Step};
+use tidewell_model::traffic::{Findings, Topic};
 use tidewell_model::version::{Version, Versions};
 use tidewell_model::{ApiError, Message, Millis, Name, NodeId, Now, Text};
 
@@ -45,8 +46,8 @@ pub trait Backend: Send + Sync + 'static {
     /// The gateway stops waiting after some seconds.
     fn ask_cluster(&self, question: Question) -> BoxFuture<'_, Result<Answer, ApiError>>;
 
-    /// Asks the nodes of the cached map, within some seconds. `None` if it knows of none to ask.
-    fn survey_traffic(&self) -> BoxFuture<'_, Option<TrafficSurvey>> {
+    /// Asks the nodes of the cached map, or one of them, within some seconds. `None` if it knows of none to ask.
+    fn survey(&self, _topic: Topic, _only: Option<NodeId>) -> BoxFuture<'_, Option<Survey>> {
         Box::pin(std::future::ready(None))
     }
 
@@ -54,6 +55,13 @@ pub trait Backend: Send + Sync + 'static {
     fn fetch(&self, _url: hyper::Uri) -> BoxFuture<'_, Result<bytes::Bytes, String>> {
         Box::pin(std::future::ready(Err("this node makes no requests".into())))
     }
+
+    fn trace_detail(&self) -> Detail {
+        Detail::None
+    }
+
+    /// For a step that has just ended.
+    fn note(&self, _step: Step) {}
 
     /// Why the node should not be sent requests, if it should not. Anyone may read the reason.
     fn readiness(&self) -> Result<(), String>;
@@ -68,10 +76,11 @@ pub trait Backend: Send + Sync + 'static {
 }
 
 #[derive(Clone, Debug)]
-pub struct TrafficSurvey {
+pub struct Survey {
     pub asker: NodeId,
     pub nodes: usize,
-    pub traffic: Traffic,
+    pub began: std::time::Instant,
+    pub findings: Findings,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -32,7 +32,7 @@ impl Latencies {
         self.0.micros.fetch_add(micros, Relaxed);
     }
 
-    pub(crate) fn counts(&self) -> [u64; BUCKETS] {
+    pub fn counts(&self) -> [u64; BUCKETS] {
         self.0.buckets.each_ref().map(|count| count.load(Relaxed))
     }
 }

@@ -49,7 +49,7 @@ use crate::departure::{Departure, Phase};
 
 pub use auth::issuers::{Issuer, canonical as canonical_issuer};
 pub use auth::{Claims, Rights, TokenKey};
-pub use backend::{Backend, CompileError, TrafficSurvey};
+pub use backend::{Backend, CompileError, Survey};
 pub use calls::PATIENCE;
 pub use http::{AllowedOrigin, Pairs, present};
 pub use latencies::Latencies;
@@ -85,6 +85,7 @@ pub struct Gateway {
     origins: http::Origins,
     watches: Arc<live::Watches>,
     departure: Departure,
+    trace_turns: api::TraceTurns,
 }
 
 impl Gateway {
@@ -102,6 +103,7 @@ impl Gateway {
             origins: http::Origins(config.allowed_origins),
             watches,
             departure: Departure::default(),
+            trace_turns: Default::default(),
             backend,
         })
     }

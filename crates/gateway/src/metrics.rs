@@ -19,7 +19,7 @@ use crate::live::Watches;
 /// The label of posts of events.
 pub const POST: &str = "post";
 /// These would otherwise be all the traffic that a quiet cluster shows.
-const MONITORING: [&str; 4] = ["metrics", "cluster", "health", "console"];
+const MONITORING: [&str; 5] = ["trace", "metrics", "cluster", "health", "console"];
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
 struct ByRoute {

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
-use tidewell_gateway::{Backend, CompileError, TrafficSurvey};
+use tidewell_gateway::{Backend, CompileError, Survey};
 use tidewell_model::cluster::{Answer, Question};
 use tidewell_model::program::Code;
+use tidewell_model::trace::{Detail, Step};
+use tidewell_model::traffic::Topic;
 use tidewell_model::{ApiError, ErrorCode, Message, Millis, Name, NodeId, Now, Proven};
 use tidewell_sandbox::Sandbox;
 
@@ -81,10 +83,21 @@ impl Backend for NodeBackend {
         Box::pin(self.switchboard.parts().membership.ask(question))
     }
 
-    fn survey_traffic(&self) -> BoxFuture<'_, Option<TrafficSurvey>> {
+    fn survey(&self, topic: Topic, only: Option<NodeId>) -> BoxFuture<'_, Option<Survey>> {
         let parts = self.switchboard.parts();
-        let nodes = Some(parts.membership.nodes()).filter(|nodes| !nodes.is_empty());
-        Box::pin(async { Some(parts.surveyor.survey(nodes?).await) })
+        let mut nodes = parts.membership.nodes();
+        nodes.retain(|&node| only.is_none_or(|it| it == node));
+        Box::pin(async {
+            if nodes.is_empty() { None } else { Some(parts.surveyor.survey(topic, nodes).await) }
+        })
+    }
+
+    fn trace_detail(&self) -> Detail {
+        self.switchboard.parts().traces.detail
+    }
+
+    fn note(&self, step: Step) {
+        self.switchboard.parts().traces.note(step);
     }
 
     fn fetch(&self, url: http::Uri) -> BoxFuture<'_, Result<bytes::Bytes, String>> {

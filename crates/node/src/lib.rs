@@ -37,6 +37,7 @@ mod switchboard;
 mod test_engine;
 mod time_slice;
 mod timekeeping;
+mod traces;
 mod traffic;
 mod usage;
 
@@ -49,3 +50,4 @@ pub use options::{Options, role_parser};
 pub use run::run;
 pub use salvage::salvage;
 pub use test_engine::TestEngine;
+pub use traces::TraceOptions;

@@ -13,6 +13,7 @@ use tidewell_model::Name;
 use tidewell_model::cluster::{NodeInfo, Role};
 
 use crate::store::AllowedHost;
+use crate::traces::TraceOptions;
 
 /// The caches are divided among the lanes, and a space has only its own lane's share.
 const MEMORY_PER_CORE: u64 = 32 << 20;
@@ -98,6 +99,8 @@ pub struct Options {
     /// Lets the admin token inject faults through /v1/faults
     #[arg(long)]
     pub allow_faults: bool,
+    #[command(flatten)]
+    pub traces: TraceOptions,
 }
 
 pub fn role_parser() -> impl TypedValueParser<Value = Role> {

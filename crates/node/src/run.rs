@@ -39,6 +39,7 @@ use crate::stop::{Stop, abort_on_panic};
 use crate::switchboard::{Duty, Parts, Switchboard};
 use crate::test_engine::Fakes;
 use crate::timekeeping::{Timekeeper, keep_time};
+use crate::traces::Traces;
 use crate::traffic::{Surveyor, keep_history};
 use crate::{Options, https, lanes, marker, store};
 
@@ -127,6 +128,7 @@ struct Node {
     boot: BootId,
     clock: Clock,
     switchboard: Arc<Switchboard>,
+    traces: Arc<Traces>,
     fakes: Option<Fakes>,
     /// The threads that serve the connections to other nodes. No client's work holds them up.
     links: Handle,
@@ -136,16 +138,9 @@ impl Node {
     fn new(options: Options, secrets: Secrets, fakes: Option<Fakes>, links: Handle) -> anyhow::Result<Self> {
         let info = options.info()?;
         let switchboard = Switchboard::new(info.id());
-        Ok(Self {
-            options,
-            info,
-            secrets,
-            boot: rand::random(),
-            clock: Clock::start(),
-            switchboard,
-            fakes,
-            links,
-        })
+        let clock = Clock::start();
+        let traces = Traces::new(&options, &info, clock)?;
+        Ok(Self { options, info, secrets, boot: rand::random(), clock, traces, switchboard, fakes, links })
     }
 
     async fn serve(self, clients: Clients) -> anyhow::Result<()> {
@@ -172,8 +167,9 @@ impl Node {
         let transport = self.start_transport(membership.badge().to_bytes(), switchboard.clone())?;
         let timekeeper = Timekeeper::new(self.info.clone(), self.clock, options.data.as_deref());
         let sender = switchboard.clone();
-        let surveyor =
-            Surveyor::new(self.info.id(), move |to, it| sender.send(to, Message::Traffic(it.into())));
+        let surveyor = Surveyor::new(self.info.id(), self.traces.ring.clone(), move |to, it| {
+            sender.send(to, Message::Traffic(it.into()))
+        });
         switchboard.plug_in(Parts {
             transport,
             gateway: gateway.clone(),
@@ -181,13 +177,15 @@ impl Node {
             duty,
             timekeeper,
             surveyor,
+            traces: self.traces.clone(),
             clients,
         });
 
         let serving = tokio::spawn(gateway.clone().serve(listener, self.max_connections()?, tls));
         let membership_task = self.links.spawn(membership_task.run(switchboard.clone(), self.clock));
         self.links.spawn(keep_time(switchboard.clone()));
-        self.links.spawn(keep_history(switchboard.clone()));
+        self.links.spawn(keep_history(switchboard.clone(), self.clock));
+        self.traces.start(&stop)?;
         // A test waits for each commit in turn, so there is nothing to gather.
         if self.fakes.is_none() {
             self.links.spawn(keep_pace(switchboard.clone(), self.clock, options.cores()));
@@ -203,7 +201,8 @@ impl Node {
         gateway.give_notice();
         self.hand_over().await;
         gateway.close().await;
-        let _ = tokio::time::timeout(LAST_REPORTS, self.report_usage()).await;
+        let reports = tokio::time::timeout(LAST_REPORTS, self.report_usage());
+        let _ = tokio::join!(reports, self.traces.export_the_rest());
         Ok(())
     }
 
@@ -360,7 +359,7 @@ impl Node {
         let retention = self.options.retention.as_millis() as u64;
         let keyring = self.secrets.keyring();
         let config = tidewell_store::Config::new(self.info.id(), retention, self.memory().0 / 4, keyring);
-        Ok(tidewell_store::Config { space_bytes, ..config })
+        Ok(tidewell_store::Config { space_bytes, trace_detail: self.traces.detail, ..config })
     }
 
     /// Clients must not take the files that the store and the links to other nodes need.
@@ -388,6 +387,7 @@ impl Node {
         let switchboard = self.switchboard.clone();
         let mut registry = Registry::default();
         registry.register_collector(Box::new(NodeMetrics(switchboard.clone(), Default::default())));
+        self.traces.register(&mut registry);
         let backend = NodeBackend { me: self.info.id(), clock: self.clock, switchboard, sandbox };
         Gateway::new(config, Arc::new(backend), registry)
     }

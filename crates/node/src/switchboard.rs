@@ -19,6 +19,7 @@ use crate::secrets::Mismatch;
 use crate::sent::Sent;
 use crate::store::inbox::StoreInbox;
 use crate::timekeeping::Timekeeper;
+use crate::traces::Traces;
 use crate::traffic::Surveyor;
 
 /// Votes and acknowledgements are no longer than this.
@@ -86,6 +87,7 @@ pub(crate) struct Parts {
     pub duty: Duty,
     pub timekeeper: Timekeeper,
     pub surveyor: Arc<Surveyor>,
+    pub traces: Arc<Traces>,
     pub clients: Clients,
 }
 

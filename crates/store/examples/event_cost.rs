@@ -256,6 +256,7 @@ impl Lane {
             nearer_cause: None,
             was_parked: false,
             lacked_room: false,
+            spent: None,
         });
     }
 

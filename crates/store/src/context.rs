@@ -5,6 +5,7 @@ use tidewell_model::message::{CallId, ReadJob};
 use tidewell_model::request::{Refusal, Response};
 use tidewell_model::routing::Route;
 use tidewell_model::storage::{ReadError, Txn};
+use tidewell_model::trace::{Detail, Notes};
 use tidewell_model::wire::LaneId;
 use tidewell_model::{Message, Millis, Name, NodeId, Now, ShardId, limits};
 
@@ -36,6 +37,7 @@ pub struct Config {
     /// How many spaces a new leader passes at once, those of other lanes included.
     pub headers_per_tick: usize,
     pub keyring: Keyring,
+    pub trace_detail: Detail,
 }
 
 impl Config {
@@ -53,6 +55,7 @@ impl Config {
             own_sends: 256,
             headers_per_tick: 512,
             keyring,
+            trace_detail: Detail::None,
         }
     }
 }
@@ -88,6 +91,8 @@ pub struct Output {
     pub read_errors: Vec<ReadError>,
     /// A cancel may rest on the time of what has been written, and the clocks of two copies do not prove that.
     pub needs_referees: bool,
+    /// For traces. They are to wait like `held`, but are no reason to commit sooner.
+    pub notes: Notes,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -100,6 +105,8 @@ pub enum Action {
     ReportRollback(Name, String),
     /// The shard's group is to begin this era, unless it has got so far. Its route will show that.
     ReachEra(ShardId, Era),
+    /// The output's `notes`, which the node is to keep.
+    Keep(Notes),
 }
 
 impl Action {
@@ -109,7 +116,11 @@ impl Action {
             Self::Send(to, Message::Reply { id, .. }) | Self::Read(ReadJob { asker: to, id, .. }) => {
                 Some((to, Message::Reply { id, result: Err(Refusal::Unsure) }))
             }
-            Self::Send(..) | Self::Http(_) | Self::ReportRollback(..) | Self::ReachEra(..) => None,
+            Self::Send(..)
+            | Self::Http(_)
+            | Self::ReportRollback(..)
+            | Self::ReachEra(..)
+            | Self::Keep(_) => None,
         }
     }
 }

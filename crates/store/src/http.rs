@@ -22,6 +22,8 @@ pub struct HttpJob {
     pub timeout: Millis,
     /// Its program's `can` names the host.
     pub is_granted: bool,
+    /// For traces.
+    pub step: tidewell_model::trace::Step,
 }
 
 /// Names an attempt.

@@ -106,6 +106,7 @@ impl Request {
             (_, ["spaces", _]) => "tenant",
             (_, ["spaces", _, "triggers"]) => "ids",
             (_, ["spaces", _, "hooks", ..]) => "challenge",
+            (_, ["spaces", _, "events", _, "trace"]) => "hops",
             (_, ["spaces", _, "queue"]) => "programs",
             ("GET", ["spaces", _, "programs", _]) => "code",
             ("GET", ["spaces" | "usage"] | ["spaces", _, _]) => "next",

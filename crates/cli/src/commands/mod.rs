@@ -23,6 +23,7 @@ pub mod secrets;
 pub mod spaces;
 pub mod status;
 pub mod token;
+pub mod trace;
 pub mod transfer;
 pub mod usage;
 pub mod watch;

@@ -73,6 +73,8 @@ pub struct Up {
     /// Let the admin token inject faults through /v1/faults
     #[arg(long)]
     allow_faults: bool,
+    #[command(flatten)]
+    traces: tidewell_node::TraceOptions,
     /// Print cluster.json on one line once the cluster serves
     #[arg(long)]
     json: bool,
@@ -148,6 +150,7 @@ impl Up {
         flags.extend(self.memory.map(|memory| ("--memory", memory.as_u64().to_string())));
         flags.extend(self.code_memory.map(|memory| ("--code-memory", memory.as_u64().to_string())));
         flags.extend(given_or_kept("--space-size", self.space_size.map(|size| size.as_u64().to_string())));
+        flags.extend(self.traces.flags());
         flags.extend(self.allowed_origins.iter().map(|origin| ("--allow-origin", origin.to_string())));
         flags.extend(self.allowed_hosts.iter().map(|host| ("--allow-host", host.clone())));
         flags.extend(given_or_kept("--retention", self.retention.map(|retention| retention.to_string())));

@@ -213,7 +213,12 @@ fn a_space_is_failing_until_each_document_that_breaks_an_index_is_mended() {
             let listed = space.get(&format!("/v1/spaces?prefix={}&failing=true", space.name)).is(200);
             let own = listed["spaces"].as_array()?.iter().filter(|it| it["name"] == space.name.as_str());
             let failures = Value::from_iter(own.map(|it| it["failures"].clone()));
-            (failures == count && space.send("GET", "").is(200)["brokenIndexes"] == broken).then_some(())
+            let mut found = space.send("GET", "").is(200)["brokenIndexes"].take();
+            for index in found.as_array_mut()? {
+                let error = index.as_object_mut()?.remove("error")?;
+                assert!(error.as_str().unwrap().contains("'name'"), "{error}");
+            }
+            (failures == count && found == broken).then_some(())
         })
     };
     let on = |index: &str, document: &str| json!({ "program": "p", "index": index, "document": document });

@@ -374,10 +374,8 @@ impl Answerer<'_> {
         };
         let seq = docs.as_ref().map_or(self.view.seq(), |docs| docs.seq);
         // A former holder may have counted it, with an answer that came too late.
-        let usage = query
-            .program()
-            .filter(|_| !call.is_repeat())
-            .and_then(|program| usage_of_query(program, &docs, seq));
+        let usage =
+            query.call().filter(|_| !call.is_repeat()).and_then(|call| usage_of_query(call, &docs, seq));
         if let Some(output) = self.gate.pass(self.view, cx, seq, Output::Answer { asker, call, docs, usage })
         {
             self.let_out(cx, output);
@@ -392,7 +390,7 @@ impl Answerer<'_> {
         let Output::Answer { asker, call, docs, usage } = output else {
             return self.publisher().let_result_out(cx, output);
         };
-        usage.into_iter().for_each(|item| self.tally.count_item(self.view, cx, item));
+        usage.into_iter().for_each(|usage| self.tally.count_query(self.view, cx, usage));
         self.scheduler.client_reads -= 1;
         cx.reply(asker, call, docs.map(Response::Docs).map_err(Refusal::from));
     }

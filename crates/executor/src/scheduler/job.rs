@@ -154,6 +154,12 @@ pub struct Holding {
     pub(super) place: Option<MemoryPlace>,
 }
 
+impl Holding {
+    pub fn spent(&self, cpu: Duration) -> tidewell_model::trace::Spent {
+        tidewell_model::trace::Spent { cpu_micros: cpu.as_micros() as u32, loading: self.waited as u32 }
+    }
+}
+
 /// What a handler does about a derived value that is out of date: see `stale`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OnStale {

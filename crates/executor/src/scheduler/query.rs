@@ -41,7 +41,11 @@ impl Query {
     }
 
     pub fn program(&self) -> Option<&tidewell_model::Name> {
-        if let Selection::Query(call) = &self.selection { Some(&call.program) } else { None }
+        self.call().map(|call| &call.program)
+    }
+
+    pub fn call(&self) -> Option<&QueryCall> {
+        if let Selection::Query(call) = &self.selection { Some(call) } else { None }
     }
 
     pub fn watch(&self) -> Option<&Watch> {

@@ -124,6 +124,7 @@ impl Space {
             nearer_cause,
             was_parked,
             lacked_room,
+            spent: Some(job.holding.spent(cpu)),
         };
         let mut size = handled.size() + footprint.size();
         if handled.outcome.is_err() || event.reply_to.is_some() {

@@ -268,7 +268,7 @@ impl Publisher<'_> {
         has_run: bool,
     ) {
         let seq = docs.as_ref().map_or(self.view.seq(), |docs| docs.seq);
-        let usage = usage_of_query(&self.watches.topics.call_of(topic).program, &docs, seq)
+        let usage = usage_of_query(self.watches.topics.call_of(topic), &docs, seq)
             .filter(|_| has_run || docs.is_err());
         self.watches.topics.on_answered(topic);
         self.watches.checks.has_failure |= docs.is_err();
@@ -281,11 +281,11 @@ impl Publisher<'_> {
         }
     }
 
-    pub fn let_result_out(&mut self, cx: &Context, output: Output) {
+    pub fn let_result_out(&mut self, cx: &mut Context, output: Output) {
         let Output::Result { topic, result, is_personal, usage } = output else {
             unreachable!("a topic has results")
         };
-        usage.into_iter().for_each(|item| self.tally.count_item(self.view, cx, item));
+        usage.into_iter().for_each(|usage| self.tally.count_query(self.view, cx, usage));
         self.watches.publish(cx.now, topic, result, is_personal);
     }
 }

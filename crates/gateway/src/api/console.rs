@@ -55,9 +55,13 @@ static SCRIPTS: LazyLock<Vec<(&str, String)>> = LazyLock::new(|| {
         "pager",
         "plot",
         "programs",
+        "queries",
+        "reach",
         "schedules",
         "spaces",
+        "trace",
         "traffic",
+        "troubles",
         "usage",
         "view",
         "watch"

@@ -29,6 +29,7 @@ const MAX_WAIT_S: f64 = 3600.0;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 pub async fn post(scope: &Scope<'_>, program: &str, stream: &str, body: &mut Upload<'_>) -> Answer {
+    let address = (program, stream);
     let (program, stream) = (name(program)?, name(stream)?);
     if !scope.claims.covers(Right::Post, "") {
         scope.claims.require(Right::Post, &[&program, "/", &stream].concat())?;
@@ -41,16 +42,18 @@ pub async fn post(scope: &Scope<'_>, program: &str, stream: &str, body: &mut Upl
     let text = body.read("the payload", limits::PAYLOAD_BYTES).await?;
     let payload = parse_payload(text)?;
 
-    let until = wait.map(|wait| Instant::now() + wait);
+    let began = Instant::now();
+    let until = wait.map(|wait| began + wait);
     let user = scope.claims.caller();
     let wait = millis(wait.unwrap_or_default().min(FIRST_SLICE));
-    let cause = scope.headers.traceparent.get().ok().flatten().map_or(Cause::NONE, Cause::traced);
+    let cause = scope.cause();
     let ticket = RequestTag::new(scope.space.space_hash(), &user, key.as_deref());
     let request = Request::Post { program, stream, payload, user, key, wait, cause };
     let mut status = event_status(
         ask_unless_flooding(scope, request, ticket).await.inspect_err(crate::rest::note_error)?,
     )?;
     body.release();
+    super::trace::note_post(scope, began, &status.id, address);
     match until {
         // A repeat is answered like the first post, though the event may be finished by now.
         None => status.finished = None,

@@ -25,6 +25,7 @@ pub mod settings;
 mod snapshots;
 mod spaces;
 mod status;
+mod trace;
 mod traffic;
 mod uploads;
 mod usage;
@@ -55,6 +56,7 @@ use crate::http::{
 use route::{Route, SpaceRoute};
 use scope::Scope;
 pub use scope::issued;
+pub use trace::Turns as TraceTurns;
 
 /// A node that has just started cannot judge tokens until it hears another's clock. Its first clients wait for that.
 const WAIT_FOR_A_WITNESS: std::time::Duration = std::time::Duration::from_secs(5);
@@ -280,7 +282,7 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Head<'_>, body: &mut
         Route::Readiness => status::readiness(gateway),
         Route::Console(name) => console::file(name),
         Route::Metrics => status::metrics(gateway, &*admit()?),
-        Route::Traffic => Box::pin(traffic::of_cluster(gateway, &*admit()?)).await,
+        Route::Traffic => Box::pin(traffic::of_cluster(gateway, &*admit()?, query)).await,
         Route::Cluster => Box::pin(cluster::status(gateway, &*admit()?)).await,
         Route::ClusterHistory => Box::pin(cluster::history(gateway, &*admit()?, query)).await,
         Route::Issuers => Box::pin(issuers::list(gateway, &*admit()?, query)).await,
@@ -355,6 +357,7 @@ async fn follow_in_space(scope: &Scope<'_>, route: SpaceRoute<'_>, body: &mut Up
         SpaceRoute::Post { program, stream } => events::post(scope, program, stream, body).await,
         SpaceRoute::Query { program, name } => queries::ask(scope, program, name, body).await,
         SpaceRoute::Event(id) => events::get(scope, id).await,
+        SpaceRoute::Trace(id) => trace::get(scope, id).await,
         SpaceRoute::Programs => programs::list(scope).await,
         SpaceRoute::Program(program) => programs::get(scope, program).await,
         SpaceRoute::Deploy(program) => programs::deploy(scope, program, body).await,

@@ -59,6 +59,7 @@ pub enum SpaceRoute<'a> {
         name: &'a str,
     },
     Event(&'a str),
+    Trace(&'a str),
     Programs,
     Program(&'a str),
     Deploy(&'a str),
@@ -219,6 +220,7 @@ impl<'a> Route<'a> {
         matches!(
             self,
             Self::Spaces
+                | Self::Traffic
                 | Self::ClusterHistory
                 | Self::AllUsage
                 | Self::Issuers
@@ -266,6 +268,7 @@ impl<'a> SpaceRoute<'a> {
             ("GET", [""]) => Self::Status,
             ("DELETE", [""]) => Self::DeleteSpace,
             ("GET", ["events", id]) => Self::Event(id),
+            ("GET", ["events", id, "trace"]) => Self::Trace(id),
             ("GET", ["programs"]) => Self::Programs,
             ("GET", ["programs", name]) => Self::Program(name),
             ("PUT", ["programs", name]) => Self::Deploy(name),
@@ -303,6 +306,7 @@ impl<'a> SpaceRoute<'a> {
             Self::Post { .. } => crate::metrics::POST,
             Self::Query { .. } => "read",
             Self::Event(_) => "event",
+            Self::Trace(_) => "trace",
             Self::Programs | Self::Program(_) | Self::Graph => "programs",
             Self::Deploy(_) | Self::RemoveProgram(_) | Self::Upgrade => "deploy",
             Self::Failures | Self::RetryFailure(_) | Self::DismissFailure(_) => "failures",

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use serde_json::json;
 use tidewell_model::message::Issued;
 use tidewell_model::request::{Docs, Expect, Guard, Request, Response, Selection};
-use tidewell_model::{ApiError, ErrorCode, Name, Tenant, Text, limits};
+use tidewell_model::{ApiError, Cause, ErrorCode, Name, Tenant, Text, limits};
 
 use super::{Answer, ok};
 use crate::Gateway;
@@ -65,6 +65,11 @@ impl Scope<'_> {
             Some(path) => decode_path(path),
             None => query_params(self.query, ["id"]).map(|[id]| id.unwrap_or_default()),
         }
+    }
+
+    /// That of an event which it posts.
+    pub fn cause(&self) -> Cause {
+        self.headers.traceparent.get().ok().flatten().map_or(Cause::NONE, Cause::traced)
     }
 
     pub fn idempotency_key(&self) -> Result<Option<Text>, ApiError> {

@@ -135,6 +135,10 @@ pub async fn require_listed(calls: &Calls, space: &Name) -> Result<(), ApiError>
 async fn survey(calls: &Calls, hash: SpaceHash, filter: &Filter) -> Result<Surveyed, ApiError> {
     match calls.call(Call::Survey(hash, filter.clone()), calls.deadline()).await? {
         Response::Spaces(surveyed) if surveyed.layout.0 >= hash => Ok(surveyed),
+        Response::RankedSpaces(mut surveyed, failures) if surveyed.layout.0 >= hash => {
+            surveyed.spaces.iter_mut().zip(failures).for_each(|(space, count)| space.failures = count);
+            Ok(surveyed)
+        }
         _ => Err(wrong_response()),
     }
 }

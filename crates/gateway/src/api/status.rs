@@ -1,9 +1,10 @@
 //! How a space, this node and the cluster are doing.
 
 use hyper::StatusCode;
-use serde_json::json;
-use tidewell_model::request::{Request, Response};
-use tidewell_model::{ApiError, HashMap, Name, NodeId};
+use serde_json::{Value, json};
+use tidewell_model::request::{BrokenIndex, Request, Response};
+use tidewell_model::version::SIXTH;
+use tidewell_model::{ApiError, HashMap, Json, Name, NodeId};
 
 use super::{Answer, Scope, cluster, ok};
 use crate::Gateway;
@@ -20,6 +21,7 @@ pub async fn space(scope: &Scope<'_>) -> Answer {
     let names = names_of(scope.gateway, nodes.copied().collect()).await?;
     // Only a node that has just been retired has no name.
     let name = |id: NodeId| names.get(&id).map_or_else(|| format!("{id:?}"), Name::to_string);
+    let broken_indexes = with_errors(scope, status.broken_indexes).await;
     Ok(ok(&json!({
         "seq": status.seq,
         "tenant": status.tenant,
@@ -37,8 +39,24 @@ pub async fn space(scope: &Scope<'_>) -> Answer {
         "deleting": status.is_being_deleted,
         "restoring": status.is_being_restored,
         "derivedErrors": status.derived_errors,
-        "brokenIndexes": status.broken_indexes,
+        "brokenIndexes": broken_indexes,
     })))
+}
+
+/// A space that is being restored, or a cluster before version 6, tells only which they are.
+async fn with_errors(scope: &Scope<'_>, broken: Vec<BrokenIndex>) -> Vec<Value> {
+    if !broken.is_empty()
+        && scope.gateway.backend.version() >= SIXTH
+        && let Ok(Response::IndexErrors(errors)) = scope.ask(Request::IndexErrors).await
+    {
+        let show = |(index, error): (BrokenIndex, Json)| {
+            let mut shown = json!(index);
+            shown["error"] = json!(error);
+            shown
+        };
+        return errors.into_iter().map(show).collect();
+    }
+    broken.iter().map(|index| json!(index)).collect()
 }
 
 /// A leader may use a node that has joined so lately that this node's map lacks it.

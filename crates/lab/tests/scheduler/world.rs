@@ -438,6 +438,7 @@ impl World {
                     self.schedule(at, Arrival::Read(Box::new(job)));
                 }
                 Action::ReportRollback(space, _) => self.rollbacks.push(space),
+                Action::Keep(_) => unreachable!("a lane makes these"),
                 Action::Http(_) => unreachable!("no program makes a request"),
                 Action::ReachEra(..) => unreachable!("no backup is restored"),
             }

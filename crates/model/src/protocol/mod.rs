@@ -17,6 +17,7 @@ pub mod routing;
 pub mod settings;
 pub mod subscription;
 pub mod succession;
+pub mod trace;
 pub mod traffic;
 pub mod usage;
 pub mod version;

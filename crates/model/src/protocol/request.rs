@@ -142,6 +142,10 @@ pub enum Request {
     ForceDismissal(EventId),
     /// `Done`. Begins to delete the space, whoever its tenant is, if its header cannot be decoded. From version 5.
     DeleteIfMalformed,
+    /// `IndexErrors`. From version 6.
+    IndexErrors,
+    /// `Done` or `Superseded`. Puts the error of a query into the space's log. From version 6.
+    LogQueryError { epoch: Epoch, program: Name, query: Name, text: String },
 }
 
 impl Request {
@@ -179,6 +183,7 @@ impl Request {
             | Self::Release { epoch, .. }
             | Self::TakeTurn { epoch }
             | Self::ProlongTurn { epoch, .. }
+            | Self::LogQueryError { epoch, .. }
             | Self::Unreadable { epoch, .. } => Some((*epoch, 0)),
             _ => None,
         }
@@ -388,6 +393,9 @@ pub enum Response {
     Entries(Vec<bytes::Bytes>),
     /// The hash after which the asker is to go on.
     Settled(crate::SpaceHash),
+    /// `Spaces`, with the failures of each. From version 6.
+    RankedSpaces(Surveyed, Vec<u64>),
+    IndexErrors(Vec<(BrokenIndex, Json)>),
 }
 
 /// Why a request got no [`Response`].
@@ -423,7 +431,7 @@ pub struct LogEntry {
     pub number: u64,
     pub at: UnixMs,
     pub program: Name,
-    /// The event's id, or the derived value's.
+    /// The event's id, the derived value's, or `query NAME`.
     pub origin: Text,
     pub line: LogLine,
 }

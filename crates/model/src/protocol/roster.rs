@@ -13,7 +13,7 @@ pub struct Filter {
     pub only_failing: bool,
     /// In place of the spaces in use, those with a record of usage, though they may have been deleted.
     pub with_usage: bool,
-    /// Failing spaces come first, and then the busiest. Otherwise all go by name.
+    /// Failing spaces come first, by their failures, and then the busiest. Otherwise all go by name.
     pub by_attention: bool,
     pub limit: u32,
 }
@@ -22,7 +22,9 @@ impl Filter {
     /// Sorts the spaces, and keeps one more than the limit, to show whether there are more.
     pub fn keep_best(&self, spaces: &mut Vec<Listed>) {
         spaces.sort_by(|one, other| {
-            let rank = |it: &Listed| self.by_attention.then_some(Reverse((it.may_fail, it.events_in_1000_s)));
+            let rank = |it: &Listed| {
+                self.by_attention.then_some(Reverse((it.may_fail, it.failures, it.events_in_1000_s)))
+            };
             rank(one).cmp(&rank(other)).then_with(|| one.name.cmp(&other.name))
         });
         spaces.dedup_by(|one, other| one.name == other.name);
@@ -35,6 +37,9 @@ pub struct Listed {
     pub name: Name,
     /// It has failures, or they have yet to be counted.
     pub may_fail: bool,
+    /// With its failed queries. It travels beside the list, from version 6.
+    #[serde(skip)]
+    pub failures: u64,
     /// At the rate of the last few seconds.
     pub events_in_1000_s: u64,
 }

@@ -233,6 +233,9 @@ pub struct Handled {
     pub was_parked: bool,
     /// It has failed only because the store had called the space full.
     pub lacked_room: bool,
+    /// For traces. It does not travel between nodes.
+    #[serde(skip)]
+    pub spent: Option<crate::trace::Spent>,
 }
 
 /// Whether a run that sets no document needs room all the same.

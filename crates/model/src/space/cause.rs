@@ -33,6 +33,12 @@ pub enum ShortCause {
 pub type Origin<'a> = Option<(&'a Name, Leadership)>;
 
 impl EventId {
+    /// The one that has the event.
+    pub fn space(&self) -> &Name {
+        let (Self::Local { space, .. } | Self::Effect { target: space, .. }) = self;
+        space
+    }
+
     pub fn origin(&self) -> Origin<'_> {
         if let Self::Effect { source, place, .. } = self { Some((source, place.leadership)) } else { None }
     }
@@ -108,6 +114,19 @@ impl Cause {
         self.0.as_deref().cloned().unwrap_or_default()
     }
 
+    pub fn parent(&self) -> Option<&EventId> {
+        self.0.as_ref()?.parent.as_ref()
+    }
+
+    /// The first of the chain of the event `id`, which it has led to.
+    pub fn root<'a>(&'a self, id: &'a EventId) -> &'a EventId {
+        self.0.as_ref().and_then(|known| known.root.as_ref()).or(self.parent()).unwrap_or(id)
+    }
+
+    pub fn traceparent(&self) -> Option<&Text> {
+        self.0.as_ref()?.traceparent.as_ref()
+    }
+
     /// `None` leaves it as it is.
     pub fn by(self, user: Option<Text>) -> Self {
         if user.is_some() { Self::of(Known { user, ..self.known() }) } else { self }
@@ -130,9 +149,9 @@ impl Cause {
     }
 
     fn shown_if(&self, id: &EventId, is_visible: impl Fn(&&EventId) -> bool) -> ShownCause {
-        let Known { parent, root, user, traceparent } = self.known();
+        let Known { parent, user, traceparent, .. } = self.known();
         let text = |id: Option<&EventId>| id.filter(&is_visible).map(EventId::to_string);
-        let root = text(root.as_ref().or(parent.as_ref()).or(Some(id)));
+        let root = text(Some(self.root(id)));
         ShownCause { parent: text(parent.as_ref()), root, user, traceparent }
     }
 }
@@ -176,7 +195,7 @@ impl Event {
 
     pub fn traceparent(&self, is_confined: bool) -> Option<&Text> {
         let is_visible = !is_confined || matches!(self.source, Source::User { .. });
-        self.cause.0.as_ref()?.traceparent.as_ref().filter(|_| is_visible)
+        self.cause.traceparent().filter(|_| is_visible)
     }
 }
 

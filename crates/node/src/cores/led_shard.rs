@@ -11,7 +11,7 @@ use tidewell_model::time::TICK;
 use tidewell_model::version::Version;
 use tidewell_model::{DocId, Millis, Now};
 use tidewell_replica::{Claim, Draft, FULL_ENTRY_BYTES, Packer, Pending};
-use tidewell_store::{Admission, Context, Executors, Layers, Output, Shard};
+use tidewell_store::{Action, Admission, Context, Executors, Layers, Output, Shard};
 
 use super::delegation::{Layer, Proposal, Session};
 
@@ -153,7 +153,8 @@ impl LedShard {
             ..=1 => self.pending.seal(number),
             _ => self.pending.seal_and_pack(number, &mut around.packer),
         };
-        let held = std::mem::take(&mut self.out.held);
+        let mut held = std::mem::take(&mut self.out.held);
+        held.extend((self.out.notes.count > 0).then(|| Action::Keep(self.out.notes.take())));
         let is_awaited = self.pending.sealed_count() >= MAX_LAYERS_IN_FLIGHT / 2
             || !around.admission.is_empty()
             || self.pending.bytes() >= around.pending_bytes / 2;

@@ -579,6 +579,7 @@ impl<E: Engine> StoreHost<E> {
                 Action::Send(to, message) => self.work.messages.push((to, message)),
                 Action::Read(job) => self.reads.push(job),
                 Action::Http(job) => self.work.requests.push(*job),
+                Action::Keep(notes) => self.work.notes.push(notes),
                 Action::ReachEra(group, era) => _ = self.replicas.reach_era(group, era),
                 Action::ReportRollback(space, evidence) => {
                     tracing::error!(%space, "the space has been rolled back, and has lost acknowledged work: {evidence}");

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tidewell_control::{Activity, OrderCounts};
 use tidewell_model::message::ReadJob;
+use tidewell_model::trace::Notes;
 use tidewell_model::{Message, Millis, NodeId};
 use tidewell_replica::{LogBatch, SnapshotJob};
 use tidewell_store::{Counters, HttpJob, Stats};
@@ -32,6 +33,8 @@ pub struct Work<Snapshot> {
     pub warmups: Vec<(Snapshot, Warmup)>,
     /// Programs' HTTP requests. Each must be answered.
     pub requests: Vec<HttpJob>,
+    /// For traces. All that they tell of has just committed.
+    pub notes: Vec<Notes>,
     /// Each for the lane beside it.
     pub news: Vec<(usize, News<Snapshot>)>,
 }
@@ -48,6 +51,7 @@ impl<Snapshot> Default for Work<Snapshot> {
             snapshot_jobs: Vec::new(),
             warmups: Vec::new(),
             requests: Vec::new(),
+            notes: Vec::new(),
             news: Vec::new(),
         }
     }

@@ -297,6 +297,8 @@ impl Driver {
             self.log.set_only_copy(self.host.replicas().is_an_only_voter());
             self.log_queue.put_all(work.log, Urgency::Now);
         }
+        // Whoever has an answer can then trace its event.
+        self.switchboard.parts().traces.keep(&work.notes);
         // A lane must know that it leads before a reply sends anyone to it.
         work.news.into_iter().for_each(|(lane, news)| self.switchboard.parts().duty.lanes.tell(lane, news));
         self.switchboard.send_now(work.messages);
@@ -304,7 +306,9 @@ impl Driver {
         work.log_reads.into_iter().for_each(|(view, job)| self.inbox.readers.read(view, vec![job]));
         work.snapshot_jobs.into_iter().for_each(|job| self.snapshot_queue.put(job));
         work.warmups.into_iter().for_each(|job| self.warmers.send(job).expect("warmers never end"));
-        work.requests.into_iter().for_each(|job| self.requester.start(job, &self.inbox));
+        work.requests
+            .into_iter()
+            .for_each(|job| self.requester.start(job, &self.inbox, &self.switchboard.parts().traces));
         if work.flush_engine {
             let inbox = self.inbox.clone();
             self.host.replicas().engine_mut().flush(move |result| {

@@ -2,7 +2,7 @@
 
 use tidewell_model::ids::INDEX_ROWS;
 use tidewell_model::request::BrokenIndex;
-use tidewell_model::{DocId, Text};
+use tidewell_model::{DocId, Json, Text};
 
 use super::rows::INDEXES;
 use super::{Reader, Span};
@@ -28,7 +28,7 @@ pub fn is_index_error(row: &DocId) -> bool {
 impl Reader<'_> {
     pub fn count_index_errors(&self) -> Result<u64> {
         let mut count = 0;
-        self.visit_index_errors(|_| {
+        self.visit_index_errors(|_, _| {
             count += 1;
             true
         })?;
@@ -36,14 +36,21 @@ impl Reader<'_> {
     }
 
     pub fn broken_indexes(&self) -> Result<Vec<BrokenIndex>> {
+        Ok(self.index_errors()?.into_iter().map(|(index, _)| index).collect())
+    }
+
+    /// Each with what it has thrown.
+    pub fn index_errors(&self) -> Result<Vec<(BrokenIndex, Json)>> {
         let mut broken = Vec::new();
-        self.visit_index_errors(|key| {
+        self.visit_index_errors(|key, row| {
+            let why = INDEXES.decode(row).ok().and_then(|it| it.value.ok());
             broken.extend(str::from_utf8(key).ok().and_then(parts).map(|(program, index, rest)| {
-                BrokenIndex {
+                let index = BrokenIndex {
                     program: program.into(),
                     index: index.trim_start_matches('#').into(),
                     document: rest[ERRORS.len()..].into(),
-                }
+                };
+                (index, why.unwrap_or(Json::NULL))
             }));
             false
         })?;
@@ -51,7 +58,7 @@ impl Reader<'_> {
     }
 
     /// It seeks twice for each index. If `visit` gives false, it goes on with the next.
-    fn visit_index_errors(&self, mut visit: impl FnMut(&[u8]) -> bool) -> Result<()> {
+    fn visit_index_errors(&self, mut visit: impl FnMut(&[u8], &[u8]) -> bool) -> Result<()> {
         let mut from = Text::default();
         loop {
             let mut start = None;
@@ -62,7 +69,7 @@ impl Reader<'_> {
             })?;
             let Some(start) = start else { return Ok(()) };
             let section = |name| Text::from([start.as_str(), name].concat());
-            self.scan(&INDEXES, &Span::under(&section(ERRORS)), |key, _| Ok(visit(key)))?;
+            self.scan(&INDEXES, &Span::under(&section(ERRORS)), |key, row| Ok(visit(key, row)))?;
             from = section(PAST_SECTIONS);
         }
     }

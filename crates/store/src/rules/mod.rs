@@ -16,6 +16,7 @@ mod restore;
 mod rollback;
 mod room;
 mod tenancy;
+mod traces;
 mod usage;
 mod values;
 

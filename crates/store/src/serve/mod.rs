@@ -122,6 +122,7 @@ fn answer(job: &ReadJob, view: &dyn View, now: Now, notes: &mut Notes) -> Result
             Err(Problem::Refused(being_restored(&job.space)))
         }
         Request::Read(selection) => snapshot.read(selection),
+        Request::IndexErrors => rows.index_errors().map(|it| Some(Response::IndexErrors(it))),
         Request::Event { id, wait: FOUND_BY_LEADER, .. } => {
             Ok(find_event(rows, snapshot.header, id, None)?.map(Response::Event))
         }

@@ -116,6 +116,7 @@ pub fn handled(seq: Seq, effects: Vec<Effect>) -> Handled {
         nearer_cause: None,
         was_parked: false,
         lacked_room: false,
+        spent: None,
     }
 }
 

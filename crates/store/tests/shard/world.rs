@@ -270,6 +270,7 @@ impl World {
                 Action::Send(to, message) => self.route_message(to, message),
                 Action::Read(job) => self.route_message(STORE, Message::Reread(Box::new(job))),
                 Action::Http(job) => self.http.push(*job),
+                Action::Keep(_) => unreachable!("a lane makes these"),
                 Action::ReportRollback(space, _) => self.rollbacks.push(space),
                 Action::ReachEra(_, era) => self.route.generation = era.start(),
             }

@@ -43,6 +43,7 @@ use super::inbox::{Input, StoreInbox};
 use super::responses::{self, Received};
 use crate::clock::Clock;
 use crate::test_engine::Fakes;
+use crate::traces::Traces;
 
 /// For all shards, beside their reserves. One host, or one space, gets half of them at most.
 const PLACES: u64 = 2_048;
@@ -97,10 +98,12 @@ impl Requester {
         }))
     }
 
-    pub fn start(self: &Arc<Self>, job: HttpJob, inbox: &Arc<StoreInbox>) {
-        let (requester, inbox) = (self.clone(), inbox.clone());
-        self.runtime
-            .spawn(async move { inbox.mailbox.put(Input::HttpDone(requester.answer(job).await.into())) });
+    pub fn start(self: &Arc<Self>, job: HttpJob, inbox: &Arc<StoreInbox>, traces: &Arc<Traces>) {
+        let (requester, inbox, traces) = (self.clone(), inbox.clone(), traces.clone());
+        self.runtime.spawn(async move {
+            let answer = traces.of_attempt(job, |job| requester.answer(job)).await;
+            inbox.mailbox.put(Input::HttpDone(answer.into()))
+        });
     }
 
     async fn answer(&self, job: HttpJob) -> HttpAnswer {

@@ -18,6 +18,7 @@ use tidewell_model::feed::FeedItem;
 use tidewell_model::load::Versioned;
 use tidewell_model::outbox::OutboxRow;
 use tidewell_model::storage::Table;
+use tidewell_model::trace::{Detail, Notes};
 use tidewell_model::{DocId, ErrorCode, Leadership, Millis, Name, Now, Seq, limits};
 
 use self::parts::TendsAllRows;
@@ -72,6 +73,7 @@ pub struct Setting<'a> {
     /// The outbox may have undelivered rows for the space itself.
     pub may_have_own_rows: bool,
     pub overdraft: Overdraft,
+    pub detail: Detail,
 }
 
 /// An edit as the [part](crate::part) `P` holds it. `parts` says what that may change, and whom it may call.
@@ -87,9 +89,10 @@ pub struct Edit<'a, P = part::Leader> {
     pub(super) known_keys: Lent<&'a mut KnownKeys, P>,
     pub gathered: Lent<&'a mut Gathered, P>,
     pub(super) writes: Lent<&'a mut Writes, P>,
-    /// Any part may count in these two.
+    /// Any part may add to these three.
     pub(super) counters: &'a mut Counters,
     pub(super) runs: &'a mut Finished,
+    pub(super) notes: &'a mut Notes,
 }
 
 /// What an edit leaves for its shard to pass on. A shard uses the same one for all, so that most allocate nothing.
@@ -100,12 +103,14 @@ pub struct Yield {
     pub gathered: Gathered,
     pub counters: Counters,
     pub runs: Finished,
+    pub notes: Notes,
 }
 
 impl Yield {
     pub fn clear(&mut self) {
         self.writes.clear();
         self.gathered.clear();
+        self.notes.clear();
         (self.counters, self.runs) = Default::default();
     }
 
@@ -217,7 +222,7 @@ impl<'a> Edit<'a> {
     #[inline]
     pub fn new(setting: &'a Setting<'a>, subject: Subject<'a>, yields: &'a mut Yield) -> Self {
         let Subject { stored, before, header, unwritten, cache, known_keys } = subject;
-        let Yield { writes, gathered, counters, runs } = yields;
+        let Yield { writes, gathered, counters, runs, notes } = yields;
         gathered.overdraft = setting.overdraft;
         Self {
             setting,
@@ -231,6 +236,7 @@ impl<'a> Edit<'a> {
             writes: Lent::new(writes),
             counters,
             runs,
+            notes,
         }
     }
 

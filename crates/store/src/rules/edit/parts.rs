@@ -66,7 +66,7 @@ macro_rules! state {
 
 parts! {
     Leader {
-        calls ageing, commits, deletion, expiry, followed, inbox, keys, lease, life, outbox, outcomes, posts,
+        calls ageing, commits, deletion, expiry, followed, inbox, keys, lease, life, logs, outbox, outcomes, posts,
             programs, queue, quota, requests, restore, schedules, secrets, timers, triggers, usage, values,
             waves;
     }

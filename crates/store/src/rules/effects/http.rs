@@ -61,6 +61,7 @@ impl Edit<'_, part::Requests> {
         attempt: u32,
     ) {
         let (now, queued_at) = (self.setting.now.wall, self.header.seq);
+        self.note_request((seq, leadership), &cause, &program, &request);
         *self.header.requests_mut() += 1;
         self.schedule_request(
             (now, seq),
@@ -287,7 +288,8 @@ impl Edit<'_, part::Requests> {
             (self.secrets().record_carried(key.1, secrets)?, request.reply_to.is_some());
         let ticket = HttpTicket { space: self.space().clone(), host, key, has_reply, secrets };
         let (method, body) = (request.method.clone(), request.body.clone());
-        Ok(Ok(HttpJob { ticket, method, url, headers, body, timeout: request.timeout, is_granted }))
+        let step = self.step_of_attempt(id, pending, (pending.tries + 1, key.0));
+        Ok(Ok(HttpJob { step, ticket, method, url, headers, body, timeout: request.timeout, is_granted }))
     }
 
     fn sign(&self, secret: &Name, id: &EventId, request: &HttpRequest) -> Result<Signature> {

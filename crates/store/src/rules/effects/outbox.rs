@@ -184,7 +184,6 @@ impl Edit<'_, part::Outbox> {
             cause.leave_space();
         }
         let parcel = self.dated(target, parcel, self.setting.now.latest() + self.setting.now.set_back);
-        let cause = ShortCause::new(cause, Some((self.space(), self.setting.leadership)));
         if !self.gathered.outgoing.contains_key(target) {
             let ends = match self.outbox_ends(target) {
                 Err(Problem::Malformed(kind)) => return self.outcomes().report_loss(kind).map(|()| None),
@@ -195,20 +194,21 @@ impl Edit<'_, part::Outbox> {
             }
             self.gathered.outgoing_mut().insert(target.clone(), Outgoing { ends, rows: Vec::new() });
         }
-        *self.gathered.outgoing_bytes_mut() += encoded_size(&(&parcel, &cause));
-        let Outgoing { ends, rows } =
-            self.gathered.outgoing_mut().get_mut(target).expect("it was just added");
-        let previous = ends.last.leadership;
-        ends.last = RowPlace { number: ends.last.number + 1, leadership: self.setting.leadership };
-
-        let place = ends.last;
+        let last = self.gathered.outgoing[target].ends.last;
+        let place = RowPlace { number: last.number + 1, leadership: self.setting.leadership };
         let asker = parcel.letter().filter(|(_, it)| it.reply_to.is_some()).map(|(sender, _)| sender.clone());
         // A retry is answered under its first place.
         let asked_at = match parcel {
             Parcel::Retry { first, .. } | Parcel::LetterOfTenant { first: Some(first), .. } => first,
             _ => place,
         };
-        rows.push(OutboxRow { place, previous, hops, parcel, cause });
+        self.note_send(target, asked_at, &cause, &parcel);
+        let cause = ShortCause::new(cause, Some((self.space(), self.setting.leadership)));
+        *self.gathered.outgoing_bytes_mut() += encoded_size(&(&parcel, &cause));
+        let Outgoing { ends, rows } =
+            self.gathered.outgoing_mut().get_mut(target).expect("it was just added");
+        ends.last = place;
+        rows.push(OutboxRow { place, previous: last.leadership, hops, parcel, cause });
         asker.iter().try_for_each(|asker| self.programs().note_question(asker, target, asked_at.number))?;
         Ok(Some(place))
     }

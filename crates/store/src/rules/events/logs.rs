@@ -3,11 +3,10 @@
 //! A confined program must not erase what others have logged, so it moves their lines aside as it overwrites them.
 //! If there is no room for that, its own are left out.
 
-use std::fmt::Display;
-
 use tidewell_model::Name;
-use tidewell_model::event::LogLine;
+use tidewell_model::event::{LogLevel, LogLine};
 use tidewell_model::request::LogEntry;
+use tidewell_model::trace::Author;
 
 use crate::format::encoded_size;
 use crate::format::rows::{LOG_LINES, LOGS, SPARED_LOGS, SPARED_NUMBERS};
@@ -19,28 +18,33 @@ const LINE_BYTES: usize = 8 << 10;
 /// For each program.
 const SPARED_LINES: usize = 100;
 
+fn shortened(LogLine { level, text }: &LogLine) -> LogLine {
+    LogLine { level: *level, text: text[..text.floor_char_boundary(LINE_BYTES)].to_owned() }
+}
+
 impl Edit<'_, part::Logs> {
     pub(in crate::rules) fn log(
         &mut self,
         program: &Name,
-        origin: &impl Display,
+        author: impl FnOnce() -> Author,
         lines: &[LogLine],
     ) -> Result<()> {
-        let spares = !lines.is_empty() && self.is_confined(program)?;
+        if lines.is_empty() {
+            return Ok(());
+        }
+        let (author, spares) = (author(), self.is_confined(program)?);
+        lines.iter().for_each(|line| self.note_line(program, &author, || shortened(line)));
         let overwritten = lines.len().saturating_sub(LOG_LINES as usize);
         let mut last_kept = self.header.last_log;
         *self.header.last_log_mut() += overwritten as u64;
-        for LogLine { level, text } in &lines[overwritten..] {
+        for line in &lines[overwritten..] {
             *self.header.last_log_mut() += 1;
             let entry = LogEntry {
                 number: self.header.last_log,
                 at: self.setting.now.wall,
                 program: program.clone(),
-                origin: origin.to_string().into(),
-                line: LogLine {
-                    level: *level,
-                    text: text[..text.floor_char_boundary(LINE_BYTES)].to_owned(),
-                },
+                origin: author.to_string().into(),
+                line: shortened(line),
             };
             let slot = entry.number % LOG_LINES;
             // A line that cannot be read must not fail a run.
@@ -59,6 +63,11 @@ impl Edit<'_, part::Logs> {
             last_kept = entry.number;
         }
         Ok(())
+    }
+
+    pub fn log_query_error(&mut self, program: &Name, query: &Name, text: String) -> Result<()> {
+        let author = || Author::Other(format!("query {query}").into());
+        self.log(program, author, &[LogLine { level: LogLevel::Error, text }])
     }
 
     fn spare(&mut self, entry: LogEntry) -> Result<()> {

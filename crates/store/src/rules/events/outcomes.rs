@@ -4,6 +4,7 @@ use tidewell_model::event::{Event, EventId, EventStatus, Outcome, Source};
 use tidewell_model::outbox::Parcel;
 
 use tidewell_model::storage::Period;
+use tidewell_model::trace::Spent;
 use tidewell_model::{Cause, EventError, Millis, Name, Seq, Text};
 
 use super::queue::{malformed_row_error, stand_in};
@@ -116,6 +117,17 @@ impl Edit<'_, part::Outcomes> {
 
     /// Gives an event that is not, or no longer, on the queue its outcome.
     pub(super) fn conclude(&mut self, event: &Event, outcome: Outcome, commit_seq: Seq) -> Result<()> {
+        self.conclude_run(event, outcome, commit_seq, None)
+    }
+
+    pub(super) fn conclude_run(
+        &mut self,
+        event: &Event,
+        outcome: Outcome,
+        commit_seq: Seq,
+        spent: Option<Spent>,
+    ) -> Result<()> {
+        self.note_outcome(event, &outcome, spent);
         self.answer_sender(event, &outcome)?;
         match &outcome {
             Err(error) if event.is_failed_by(error) => self.failures().list_failed_event(event, error),

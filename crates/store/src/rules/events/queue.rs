@@ -133,6 +133,7 @@ impl Edit<'_, part::Queue> {
         *self.gathered.accepted_bytes_mut() +=
             self.stored.prefix.bytes().len() + 1 + size_of::<Seq>() + 1 + encoded_size(&event);
         self.tally_accepted(&event);
+        self.note_acceptance(&event);
         let event = Arc::new(event);
         self.gathered.accepted_mut().0.push(event.clone());
         self.gathered.items_mut().push(FeedItem::Event(event));

@@ -60,6 +60,7 @@ impl Edit<'_, part::Queue> {
                 nearer_cause: None,
                 was_parked: true,
                 lacked_room: false,
+                spent: None,
             };
             self.waves().commit_run(&run, &event, commit_seq)?;
         }

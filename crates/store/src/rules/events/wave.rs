@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use tidewell_model::event::{Event, EventId, Source};
 use tidewell_model::feed::FeedItem;
 use tidewell_model::outbox::{Effect, Parcel};
+use tidewell_model::trace::Author;
 use tidewell_model::wave::{Handled, ReadSet, Verdict, Wave, WaveFate};
 use tidewell_model::{Name, Seq, mark};
 
@@ -133,7 +134,7 @@ impl Edit<'_, part::Waves> {
         }
         for (id, lines) in &wave.derived_logs {
             if let Some(program) = id.derived_parts().and_then(|(program, _)| Name::new(program).ok()) {
-                self.logs().log(&program, id, lines)?;
+                self.logs().log(&program, || Author::Other(id.as_str().into()), lines)?;
             }
         }
         self.counters.waves_committed += 1;
@@ -163,7 +164,12 @@ impl Edit<'_, part::Waves> {
         if let (Source::Timers, EventId::Local { seq: marker, .. }) = (&event.source, &event.id) {
             return self.timers().fire_due_timers(*marker);
         }
-        self.logs().log(&event.program, &event.id, &handled.logs)?;
+        let author = || Author::Handler {
+            event: event.id.clone(),
+            cause: event.cause.clone(),
+            attempt: event.attempt,
+        };
+        self.logs().log(&event.program, author, &handled.logs)?;
         if handled.outcome.is_ok() {
             self.queue().tally_effects(&event.program, handled.effects.len());
             for effect in &handled.effects {
@@ -175,7 +181,7 @@ impl Edit<'_, part::Waves> {
         {
             self.failures().keep_seed(&event.id, *seed);
         }
-        self.outcomes().conclude(event, handled.outcome.clone(), seq)
+        self.outcomes().conclude_run(event, handled.outcome.clone(), seq, handled.spent)
     }
 
     fn commit_effect(&mut self, cause: &Event, effect: &Effect) -> Result<()> {
@@ -198,6 +204,7 @@ impl Edit<'_, part::Waves> {
                         )
                         .map(drop);
                 }
+                self.note_timer(cause, (target, &letter.program, &letter.stream), *delay_ms);
                 let (set_at, key, target) = (self.header.seq, key.clone(), target.clone());
                 self.runs.timers += u64::from(!cause.hops.is_far());
                 self.timers().set_timer(

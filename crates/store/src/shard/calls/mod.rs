@@ -128,6 +128,7 @@ impl Shard {
             | Request::Graph { .. }
             | Request::Failures { .. }
             | Request::Logs { .. }
+            | Request::IndexErrors
             | Request::Pinned(_)
             | Request::Pending { .. }
             | Request::Usage(_)
@@ -219,6 +220,9 @@ impl Shard {
             Request::Deliver(deliveries) => Ok(Some(self.take_deliveries(call.context, deliveries))),
             Request::OutboxWaits => Ok(Some(Response::Waits(self.drain.waits_of(call.space)))),
             Request::CheckLease { epoch, .. } => self.under_lease(call, epoch, |_| Ok(Response::Done)),
+            Request::LogQueryError { epoch, program, query, text } => self.under_lease(call, epoch, |edit| {
+                edit.logs().log_query_error(&program, &query, text).map(|()| Response::Done)
+            }),
             Request::Unreadable { epoch, records, held_up } => {
                 self.on_unreadable(call, epoch, records, &held_up)
             }

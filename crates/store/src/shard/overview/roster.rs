@@ -1,11 +1,13 @@
 //! The names of a lane's spaces, so that listing them reads no disk.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use tidewell_model::backup::{Restoring, being_restored};
 use tidewell_model::request::Response;
 use tidewell_model::roster::{Filter, Listed, Surveyed};
+use tidewell_model::version::SIXTH;
 use tidewell_model::{ApiError, Millis, Name};
 
 use crate::format::Header;
@@ -16,6 +18,8 @@ pub struct Roster {
     all: BTreeSet<Name>,
     with_usage: BTreeSet<Name>,
     pub(in crate::shard) failing: BTreeSet<Name>,
+    /// Of those, with their failed queries.
+    failures: BTreeMap<Name, u64>,
 }
 
 impl Roster {
@@ -32,6 +36,10 @@ impl Roster {
                 || header.cold.trouble.failures_uncounted
                 || !header.cold.usage.failing.is_empty()
         });
+        match new.failures() + new.cold.usage.failed_queries() {
+            0 => _ = self.failures.remove(space),
+            count => _ = self.failures.insert(space.clone(), count),
+        }
         follow(&mut self.with_usage, |header| header.cold.usage.oldest_hour.is_some());
     }
 }
@@ -54,7 +62,7 @@ impl Shard {
         if let Some((Restoring::Begun(_) | Restoring::Sealed(_), space)) = self.life.restores().furthest() {
             return Err(being_restored(&space));
         }
-        let Roster { all, failing, with_usage } = &self.overview.roster;
+        let Roster { all, failing, failures, with_usage } = &self.overview.roster;
         let list = if filter.only_failing {
             failing
         } else if filter.with_usage {
@@ -70,14 +78,24 @@ impl Shard {
                 leased.filter(|name| list.contains(name) && name.starts_with(filter.prefix.as_str())),
             );
             names.extend(first_of(failing, filter));
+            let mut worst =
+                Vec::from_iter(failures.iter().filter(|(name, _)| name.starts_with(filter.prefix.as_str())));
+            worst.sort_by_key(|(_, count)| Reverse(**count));
+            names.extend(worst.into_iter().take(filter.limit as usize + 1).map(|(name, _)| name.clone()));
         }
         let listed = |name| Listed {
             may_fail: failing.contains(&name),
+            failures: failures.get(&name).copied().unwrap_or(0),
             events_in_1000_s: self.leases.events_in_1000_s(&name, now),
             name,
         };
         let mut spaces = names.into_iter().map(listed).collect();
         filter.keep_best(&mut spaces);
-        Ok(Response::Spaces(Surveyed { spaces, layout: (self.range.last, self.config.lane.count) }))
+        let surveyed = Surveyed { spaces, layout: (self.range.last, self.config.lane.count) };
+        if filter.by_attention && self.version >= SIXTH {
+            let failures = surveyed.spaces.iter().map(|it| it.failures).collect();
+            return Ok(Response::RankedSpaces(surveyed, failures));
+        }
+        Ok(Response::Spaces(surveyed))
     }
 }

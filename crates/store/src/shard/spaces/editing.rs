@@ -122,6 +122,7 @@ impl Shard {
             own_sends: self.config.own_sends,
             may_have_own_rows: before.outbox_rows > 0 && self.drain.may_have_own_rows(space),
             overdraft: self.quota.overdrafts.of(space),
+            detail: self.config.trace_detail,
         };
         let Spaces { residents, known_keys, open, yields, .. } = &mut self.spaces;
         let Resident { prefix, header, cache, open: open_at, .. } = &mut residents[place];
@@ -172,10 +173,11 @@ impl Shard {
         has_changed: bool,
     ) {
         let Spaces { residents, open, yields, .. } = &mut self.spaces;
-        let (bytes, Yield { writes, gathered, counters, runs }) = (yields.bytes(), &mut **yields);
+        let (bytes, Yield { writes, gathered, counters, runs, notes }) = (yields.bytes(), &mut **yields);
         let resident = &mut residents[place];
         let (header, held) = (&resident.header, &mut context.out.held);
         self.counters += counters;
+        context.out.notes.append(notes);
         self.written_bytes += bytes as u64;
         context.admission.on_edit(space, *runs, header.pending_events);
         if (before.lease, before.epoch) != (header.lease, header.epoch) {
