@@ -6,6 +6,7 @@ import { documents } from "./documents.js";
 import { button, code, empty, form, h } from "./dom.js";
 import { causes } from "./events.js";
 import { failures } from "./failures.js";
+import { feeds } from "./feeds.js";
 import { logs } from "./logs.js";
 import { overview } from "./overview.js";
 import { programs } from "./programs.js";
@@ -27,6 +28,7 @@ const VIEWS: [string, View][] = Object.entries({
   Spaces: spaces,
   Ranking: topSpaces,
   Cluster: cluster,
+  Feeds: feeds,
   ...SPACE_VIEWS,
 });
 /** Names go into paths, where `.` or `..` would lead somewhere else. */
@@ -95,6 +97,7 @@ function navigation(current: string, space: string) {
     link("Spaces"),
     link("Ranking"),
     link("Cluster"),
+    link("Feeds"),
     chooser,
     ...links,
     button("Sign out", signOut),

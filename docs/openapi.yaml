@@ -746,6 +746,74 @@ paths:
       parameters: [*usageFrom, *usageTo, *usageOf, *usageBy, $ref: "#/components/parameters/after", $ref: "#/components/parameters/limit"]
       responses: *usage
 
+  /v1/feeds:
+    get:
+      operationId: listFeeds
+      summary: The change feeds, in order of name, for the admin
+      responses:
+        "200":
+          description: All of them
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [feeds]
+                properties:
+                  feeds: { type: array, items: { $ref: "#/components/schemas/Feed" } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/feeds/{name}:
+    parameters: [$ref: "#/components/parameters/name"]
+    put:
+      operationId: putFeed
+      summary: Add a change feed, or change how long it keeps its changes; 400 if it exists with another prefix
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                prefix: { type: string, description: "Of the spaces' names. By default the feed has all" }
+                keepMs: { type: integer, format: int64, minimum: 1000, description: "By default a day, or what the feed has" }
+      responses:
+        "200": { description: The feed, content: { application/json: { schema: { $ref: "#/components/schemas/Feed" } } } }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: removeFeed
+      summary: Remove a change feed
+      responses:
+        "200":
+          description: It is gone. `removed` is false if there was none
+          content:
+            application/json:
+              schema: { type: object, required: [removed], properties: { removed: { type: boolean } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/feeds/{name}/changes:
+    parameters: [$ref: "#/components/parameters/name"]
+    get:
+      operationId: getChanges
+      summary: A page of a feed's changes, for the admin or a token with `feed:NAME`. It may be empty though more follow
+      parameters:
+        - { name: after, in: query, description: "The `next` of the last page. Without it, the present state comes first. `now` leaves that out", schema: { type: string } }
+        - { name: wait, in: query, description: "Seconds to wait for a change, if there is none", schema: { type: number } }
+        - { name: part, in: query, description: "Only this share of the spaces, as in 2/4. A cursor keeps its part", schema: { type: string } }
+        - { name: bytes, in: query, description: "The page ends soon after this size. The default and the most is 4 MiB", schema: { $ref: "#/components/schemas/Count" } }
+      responses:
+        "200":
+          description: The page. A commit's changes are adjacent, in one page, and have the same `space` and `seq`
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [changes, next, more]
+                properties:
+                  changes: { type: array, items: { $ref: "#/components/schemas/FeedChange" } }
+                  next: { type: string }
+                  more: { type: boolean, description: False once all that was committed before the request has been given }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/connect:
     get:
       operationId: connect
@@ -1228,6 +1296,28 @@ components:
         before: {}
         after: {}
         merged: { type: boolean, description: "Present if it may stand for several runs, or for several states of a derived value" }
+    Feed:
+      type: object
+      required: [name, prefix, keepMs]
+      properties:
+        name: { type: string }
+        prefix: { type: string }
+        keepMs: { $ref: "#/components/schemas/Count" }
+    FeedChange:
+      type: object
+      description: >-
+        A document that was written or deleted, or with `state` what it held at `seq`. With `reset` it has no document:
+        forget those of its `space`, or without one all that the cursor has given. Their state follows.
+      properties:
+        space: { type: string }
+        tenant: { $ref: "#/components/schemas/Count" }
+        seq: { $ref: "#/components/schemas/Count" }
+        id: { type: string }
+        value: { description: Any JSON. Null if it is deleted }
+        deleted: { type: boolean }
+        user: { type: [string, "null"] }
+        state: { type: boolean }
+        reset: { type: boolean }
     Cause:
       description: What has led to an event, as far as that is known
       type: object

@@ -1,6 +1,7 @@
 // Operating a cluster's spaces.
 import { v7 } from "uuid";
 import { Carrier, type Request } from "./carrier.js";
+import { type ChangePage, type ChangesOptions, type Feed, feedAt, pagesOf } from "./changes.js";
 import type { ClientOptions } from "./client.js";
 import type { ClusterHistoryEntry } from "./cluster.js";
 import type { Untyped } from "./context.js";
@@ -137,6 +138,29 @@ export class Admin {
   async removeIssuer(url: string, options: CallOptions & { audience?: string } = {}): Promise<void> {
     const path = `/v1/issuers?${new URLSearchParams({ url, audience: options.audience ?? "" })}`;
     await this.#request({ method: "DELETE", path, gives: "removed" }, options);
+  }
+
+  /** In order of name. */
+  async feeds(options: CallOptions = {}): Promise<Feed[]> {
+    return (await this.#request({ path: "/v1/feeds", gives: "feeds" }, options)).feeds;
+  }
+
+  /** Adds a change feed, or changes how long one keeps its changes. A new one keeps them for a day by default. */
+  async addFeed(
+    name: string,
+    options: CallOptions & { prefix?: string; keepMs?: number } = {},
+  ): Promise<Feed> {
+    const body = stringify({ prefix: options.prefix, keepMs: options.keepMs });
+    return this.#request({ method: "PUT", path: feedAt(name), body, gives: "keepMs" }, options);
+  }
+
+  async removeFeed(name: string, options: CallOptions = {}): Promise<void> {
+    await this.#request({ method: "DELETE", path: feedAt(name), gives: "removed" }, options);
+  }
+
+  /** A feed's pages, some of which may be empty. A token with the right `feed:NAME` will do. */
+  changes<Value = unknown>(name: string, options: ChangesOptions = {}): AsyncGenerator<ChangePage<Value>> {
+    return pagesOf(this.#transport, name, options);
   }
 
   /** The number of whoever has the name now, for `signToken`. */

@@ -4,6 +4,15 @@ import type { Claims } from "./context.js";
 import { checkedTenant } from "./tenants.js";
 
 export * from "./admin.js";
+export type {
+  Change,
+  ChangePage,
+  ChangesOptions,
+  DocumentChange,
+  Feed,
+  FeedReset,
+  SpaceReset,
+} from "./changes.js";
 export type * from "./cluster.js";
 export type * from "./deployment.js";
 export type * from "./issuers.js";
@@ -35,7 +44,15 @@ export interface Grant {
   expiresInSeconds?: number;
 }
 
-/** Signs a token for one user in one space. */
+/** A feed spans spaces, so its consumer's token has none, and no other rights. */
+export interface FeedGrant extends Pick<Grant, "signingKey" | "user" | "expiresInSeconds"> {
+  can: readonly `feed:${string}`[];
+  space?: undefined;
+  tenant?: undefined;
+  claims?: undefined;
+}
+
+/** Signs a token for one user in one space, or for a consumer of feeds. */
 export async function signToken({
   signingKey,
   space,
@@ -44,12 +61,12 @@ export async function signToken({
   claims,
   can,
   expiresInSeconds = 900,
-}: Grant): Promise<string> {
+}: Grant | FeedGrant): Promise<string> {
   const key = signingKey?.trim();
   if (!/^[0-9a-f]{64}$/.test(key)) {
     throw new TypeError("`signingKey` must be what `tidewell token --signing-key` prints");
   }
-  if (!space || !user || !Array.isArray(can)) {
+  if (!user || !Array.isArray(can) || !(space || can[0]?.startsWith("feed:"))) {
     throw new TypeError("a token needs a `space`, a `user` and an array `can` of rights");
   }
   return new SignJWT({

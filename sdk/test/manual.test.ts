@@ -144,6 +144,7 @@ for (const page of [
   "docs/indexes.md",
   "docs/sdk.md",
   "docs/backups.md",
+  "docs/change-feeds.md",
   "docs/testing.md",
   "docs/schedules.md",
   "docs/traces.md",

@@ -87,6 +87,10 @@ enum Command {
     Import(transfer::Import),
     /// Print a space's documents as JSON Lines of { id, value }
     Export(transfer::Export),
+    /// List, add or remove the feeds that carry all changes of many spaces to other systems
+    Feeds(commands::change_feeds::ChangeFeeds),
+    /// Print a feed's changes as JSON Lines
+    Changes(commands::changes::Changes),
     /// Save one state of the whole cluster, while it is in use
     Backup(backups::Backup),
     /// Put a backup into an empty cluster, or one of its spaces into any
@@ -201,7 +205,12 @@ fn with_one_scope(matches: ArgMatches) -> Result<ArgMatches, clap::Error> {
 fn run(command: Command) -> Result<()> {
     if matches!(
         command,
-        Command::List(_) | Command::Export(_) | Command::Watch(_) | Command::Logs(_) | Command::Dev(_)
+        Command::List(_)
+            | Command::Export(_)
+            | Command::Watch(_)
+            | Command::Logs(_)
+            | Command::Changes(_)
+            | Command::Dev(_)
     ) {
         output::end_when_reader_leaves();
     }
@@ -228,6 +237,8 @@ fn run(command: Command) -> Result<()> {
         Command::Usage(command) => command.run(),
         Command::Import(command) => command.run(),
         Command::Export(command) => command.run(),
+        Command::Feeds(command) => command.run(),
+        Command::Changes(command) => command.run(),
         Command::Backup(command) => command.run(),
         Command::Restore(command) => command.run(),
         Command::Status(command) => command.run(),

@@ -150,6 +150,13 @@ fn every_fault_is_done_and_measured() {
 }
 
 #[test]
+fn a_change_feed_is_measured_and_its_consumers_copy_checked() {
+    let report = bench("tidewell --scale 0.003 --doc-scale 0.05 --rate 100 --fault feed", &[]);
+    let found = |name| report.stages.iter().flat_map(|it| &it.findings).find(|it| it.name == name)?.value;
+    assert!(["changes", "behind, p99", "caught up in"].into_iter().all(|name| found(name) > Some(0.0)));
+}
+
+#[test]
 fn a_programs_backlog_and_loops_leave_its_neighbours_answers_right() {
     for (fault, stages) in [("backlog", 1), ("loops", 5)] {
         let report = bench(&format!("hot --scale 0.02 --rate 100 --fault {fault}"), &[]);

@@ -122,6 +122,21 @@ fn a_half_of_a_split_keeps_its_leadership_only_if_nothing_has_come_between() {
 fn no_write_or_token_of_one_tenant_acts_on_another() {
     let summary = run_all(0..20, tidewell_lab::sim::run_tenants);
     assert!(summary.counts["deletions"] > 100 && summary.counts["refusals"] > 1_000, "{summary}");
+    assert!(summary.counts["changes"] > 500, "{summary}");
+}
+
+#[test]
+fn no_change_feed_skips_reorders_or_invents_a_change() {
+    let summary = run_all(0..48, tidewell_lab::sim::run_seed_with_consumers);
+    assert!(summary.counts["commits in a feed"] > 10_000, "{summary}");
+    for mark in [
+        "store: a cursor follows a split",
+        "store: a space changes while a consumer reads its state",
+        "store: a consumer is further behind than its change log keeps",
+        "store: a cursor is of another history than its change log",
+    ] {
+        assert!(summary.marks[mark] > 0, "{summary}");
+    }
 }
 
 #[test]

@@ -52,6 +52,10 @@ impl<V: View> Txn for Draft<'_, V> {
         self.pending.end_part_if_full();
     }
 
+    fn annex(&mut self, records: &[u8]) {
+        self.pending.annex(records);
+    }
+
     fn expire(&mut self, period: Period, range: HashRange) {
         assert!(self.range.contains(range.last), "group {} does not own {range:?}", self.group);
         let keys = Territory::of_shard(range);

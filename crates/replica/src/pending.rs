@@ -92,6 +92,7 @@ struct Open {
     index: Index,
     /// Some of the writer's rows have been replaced.
     has_dead_rows: bool,
+    annex: Vec<u8>,
 }
 
 impl Open {
@@ -99,7 +100,7 @@ impl Open {
         let (slots, by_key) = (Vec::with_capacity(rows), HashTable::with_capacity(rows));
         let by_space = HashMap::with_capacity_and_hasher(rows / ROWS_PER_SPACE, Default::default());
         let index = Index { slots, by_key, by_space };
-        Self { writer: RowWriter::with_capacity(bytes), index, has_dead_rows: false }
+        Self { writer: RowWriter::with_capacity(bytes), index, has_dead_rows: false, annex: Vec::new() }
     }
 
     fn layer(&self) -> Layer<'_> {
@@ -129,7 +130,7 @@ impl Open {
     }
 
     fn seal(self) -> Sealed {
-        let Self { mut writer, mut index, has_dead_rows } = self;
+        let Self { mut writer, mut index, has_dead_rows, .. } = self;
         if has_dead_rows {
             let mut live = RowWriter::with_capacity(writer.written().len());
             for place in index.slots.iter_mut().filter_map(|slot| slot.place.as_mut()) {
@@ -159,6 +160,8 @@ pub struct Pending {
     open: Option<Open>,
     /// The open layer's earlier parts, oldest first. Each fills an entry of its own.
     parts: Vec<Arc<Sealed>>,
+    /// One for each of those.
+    annexes: Vec<Vec<u8>>,
     /// The parts of the sealed layers, oldest first, each with its layer's number.
     sealed: VecDeque<(u64, Arc<Sealed>)>,
     sealed_count: usize,
@@ -179,12 +182,16 @@ impl Pending {
         open.write(self.hasher.hash_one(row.key), row, is_new);
     }
 
+    pub(crate) fn annex(&mut self, records: &[u8]) {
+        self.open.as_mut().expect("an annex follows writes").annex.extend_from_slice(records);
+    }
+
     pub fn open_bytes(&self) -> usize {
         self.last_part_bytes() + self.parts.iter().map(|part| part.rows.len()).sum::<usize>()
     }
 
     fn last_part_bytes(&self) -> usize {
-        self.open.as_ref().map_or(0, |open| open.writer.written().len())
+        self.open.as_ref().map_or(0, |open| open.writer.written().len() + open.annex.len())
     }
 
     pub fn bytes(&self) -> usize {
@@ -203,7 +210,8 @@ impl Pending {
     }
 
     fn end_part(&mut self) {
-        let Some(open) = self.open.take() else { return };
+        let Some(mut open) = self.open.take() else { return };
+        self.annexes.push(std::mem::take(&mut open.annex));
         let follow = |usual: usize, last: usize, most| (usual - usual / 8).max(last).min(most);
         self.usual = (
             follow(self.usual.0, open.writer.written().len(), MOST_FIRST_BYTES),
@@ -217,7 +225,13 @@ impl Pending {
         self.end_part();
         self.sealed_bytes += self.open_bytes();
         self.sealed_count += usize::from(!self.parts.is_empty());
-        let parts = self.parts.iter().map(|part| Part { rows: part.rows.clone(), packed: None }).collect();
+        let part = |(part, annex): (&Arc<Sealed>, _)| Part {
+            rows: part.rows.clone(),
+            packed: None,
+            annex,
+            is_tied: false,
+        };
+        let parts = self.parts.iter().zip(self.annexes.drain(..)).map(part).collect();
         self.sealed.extend(self.parts.drain(..).map(|part| (number, part)));
         parts
     }

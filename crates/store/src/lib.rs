@@ -2,6 +2,7 @@
 //! followers apply as bytes. Nothing here does I/O or reads a clock.
 //!
 //! - `admission`: what a lane takes in, and what it refuses as overload.
+//! - `change_log`: what a shard keeps for change feeds, and how a consumer reads it.
 //! - `courier`: the calls that carry a lane's effects to other shards.
 //! - `format`: the keys and rows that are stored.
 //! - `known_keys`: what tells the leader that an idempotency key is new, without a read.
@@ -14,6 +15,7 @@
 #![cfg(not(all(test, feature = "next")))]
 
 mod admission;
+mod change_log;
 mod context;
 mod courier;
 mod executors;
@@ -33,6 +35,7 @@ mod shard;
 mod stats;
 
 pub use admission::{Admission, Arrival};
+pub use change_log::Scribe;
 pub use context::{Action, Config, Context, Layers, Output};
 pub use courier::Courier;
 pub use executors::Executors;

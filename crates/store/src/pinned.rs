@@ -55,4 +55,7 @@ enum Kind {
     CutOff(rows::CutOff),
     Heavy(rows::Heavy),
     Settings(tidewell_model::settings::Settings),
+    ChangeLogHead(crate::change_log::Head),
+    ChangeLogPreamble(crate::change_log::Preamble),
+    ChangeFeed(tidewell_model::change_feed::ChangeFeed),
 }

@@ -2,6 +2,8 @@
 
 pub mod backups;
 mod bounds;
+pub mod change_feeds;
+pub mod changes;
 mod connection;
 pub mod deploy;
 pub mod docs;

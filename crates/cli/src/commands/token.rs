@@ -19,16 +19,17 @@ use crate::signing::{expiry, read_key, this_second};
 const TRIAL_LASTS: Duration = Duration::from_secs(3_600);
 
 #[derive(clap::Args)]
-#[command(group(ArgGroup::new("kind").required(true).args(["space", "admin", "signing_key"])))]
+#[command(group(ArgGroup::new("kind").required(true).args(["can", "admin", "signing_key"])))]
 #[command(after_help = "Example: tidewell token --space demo --user ada --can read:inbox/ada/,post:inbox/")]
 pub struct Token {
     /// The space that the token is good for
-    #[arg(long, short, requires_all = ["user", "can"])]
+    #[arg(long, short, requires_all = ["user", "can"], conflicts_with_all = ["admin", "signing_key"])]
     space: Option<Name>,
     /// Who holds it. Handlers see this as ctx.event.source.user
     #[arg(long, conflicts_with_all = ["admin", "signing_key"])]
     user: Option<String>,
-    /// read, write, post, query, deploy or operate, separated by commas. All but the last take a :PREFIX
+    /// read, write, post, query, deploy or operate, separated by commas. All but the last take a :PREFIX. Or, without
+    /// --space, feed:NAME
     #[arg(long, value_name = "RIGHTS", conflicts_with_all = ["admin", "signing_key"])]
     can: Option<Rights>,
     /// The tenant of the space that it is good for [default: the present one if the local cluster runs, or else 0]
@@ -79,6 +80,10 @@ impl Token {
                 };
                 let claims = Claims::user(space.clone(), user, can.clone(), expires_at);
                 key.sign(&claims.map_err(anyhow::Error::msg)?.for_tenant(tenant).issued_at(this_second()?))
+            }
+            (None, user, Some(can)) if can.are_only_change_feeds() => {
+                let claims = Claims::consumer(user.as_deref().unwrap_or("consumer"), can.clone(), expires_at);
+                key.sign(&claims.map_err(anyhow::Error::msg)?)
             }
             _ if self.admin => key.sign(&Claims::admin(expires_at)),
             _ => anyhow::bail!("give --space, --user and --can"),

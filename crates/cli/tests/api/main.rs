@@ -6,6 +6,7 @@ mod bad_input;
 mod buckets;
 mod bundles;
 mod causes;
+mod change_feeds;
 mod clocks;
 mod cluster_up;
 mod collector;

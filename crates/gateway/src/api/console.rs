@@ -45,6 +45,7 @@ static SCRIPTS: LazyLock<Vec<(&str, String)>> = LazyLock::new(|| {
         "dom",
         "events",
         "failures",
+        "feeds",
         "focus",
         "graph",
         "json",

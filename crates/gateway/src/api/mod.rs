@@ -2,6 +2,8 @@
 
 mod all_shards;
 mod backups;
+mod change_feeds;
+mod changes;
 mod cluster;
 mod commits;
 mod console;
@@ -290,6 +292,10 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Head<'_>, body: &mut
         Route::RemoveIssuer => Box::pin(issuers::remove(gateway, &*admit()?, query)).await,
         Route::Spaces => Box::pin(spaces::list(gateway, &*admit()?, query)).await,
         Route::AllUsage => Box::pin(usage::of_all(gateway, &*admit()?, query)).await,
+        Route::ChangeFeeds => Box::pin(change_feeds::list(gateway, &*admit()?)).await,
+        Route::PutChangeFeed(name) => Box::pin(change_feeds::put(gateway, &*admit()?, name, body)).await,
+        Route::RemoveChangeFeed(name) => Box::pin(change_feeds::remove(gateway, &*admit()?, name)).await,
+        Route::Changes(name) => Box::pin(changes::page(gateway, &*admit()?, name, query, body)).await,
         Route::Found => Box::pin(cluster::found(gateway, &*admit()?)).await,
         Route::Finalize => Box::pin(cluster::finalize(gateway, &*admit()?)).await,
         Route::GiveUp => Box::pin(cluster::give_up(gateway, &*admit()?, body)).await,

@@ -41,6 +41,10 @@ pub enum Route<'a> {
     Watches,
     Spaces,
     AllUsage,
+    ChangeFeeds,
+    PutChangeFeed(&'a str),
+    RemoveChangeFeed(&'a str),
+    Changes(&'a str),
     Watch(&'a str),
     /// The space, the program and the stream.
     Hook([&'a str; 3]),
@@ -112,6 +116,14 @@ impl<'a> Route<'a> {
         if let Some(name) = path.strip_prefix("/v1/cluster/nodes/") {
             return (method == "DELETE").then_some(Self::Retire(name));
         }
+        if let Some(rest) = path.strip_prefix("/v1/feeds/") {
+            return match (method, rest.split_once('/')) {
+                ("PUT", None) => Some(Self::PutChangeFeed(rest)),
+                ("DELETE", None) => Some(Self::RemoveChangeFeed(rest)),
+                ("GET", Some((name, "changes"))) => Some(Self::Changes(name)),
+                _ => None,
+            };
+        }
         if let Some(hash) = path.strip_prefix("/v1/uploads/") {
             return (method == "PUT").then_some(Self::UploadPart(hash));
         }
@@ -144,6 +156,7 @@ impl<'a> Route<'a> {
             ("POST", "/v1/restore/begin") => Self::BeginRestore,
             ("POST", "/v1/restore") => Self::Restore,
             ("GET", "/v1/spaces") => Self::Spaces,
+            ("GET", "/v1/feeds") => Self::ChangeFeeds,
             ("GET", "/v1/usage") => Self::AllUsage,
             ("GET", "/v1/connect") => Self::Connect,
             ("POST", "/v1/watch") => Self::Watches,
@@ -185,6 +198,8 @@ impl<'a> Route<'a> {
             Self::UploadPart(_) => "upload",
             Self::Connect => "connect",
             Self::Spaces => "spaces",
+            Self::ChangeFeeds | Self::PutChangeFeed(_) | Self::RemoveChangeFeed(_) => "feeds",
+            Self::Changes(_) => "changes",
             Self::AllUsage => "usage",
             Self::Watch(_) | Self::Watches => "watch",
             Self::Hook(_) => "hook",
@@ -225,6 +240,7 @@ impl<'a> Route<'a> {
                 | Self::AllUsage
                 | Self::Issuers
                 | Self::RemoveIssuer
+                | Self::Changes(_)
                 | Self::UploadPart(_)
                 | Self::Space(
                     _,
@@ -380,6 +396,7 @@ mod tests {
                 format!("{first}x"),
                 format!("{first}/x"),
                 format!("{first}/x/{last}"),
+                format!("{first}x/{last}"),
                 format!("{first}/x/{last}/x"),
                 first.to_string(),
             ];

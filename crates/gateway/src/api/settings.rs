@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use futures_util::TryStreamExt;
-use tidewell_model::ApiError;
 use tidewell_model::caller::Call;
 use tidewell_model::cluster::{Answer, Question};
 use tidewell_model::request::Response;
 use tidewell_model::settings::{Setting, Settings};
+use tidewell_model::{ApiError, ErrorCode};
 
 use super::all_shards::ask_all_shards;
 use super::cluster::ask;
@@ -18,9 +18,12 @@ use crate::calls::{unavailable, wrong_response};
 const ATTEMPTS: usize = 16;
 
 async fn propose(gateway: &Gateway, proposal: Option<Settings>) -> Result<Arc<Settings>, ApiError> {
-    match ask(gateway, Question::Settings(proposal)).await? {
-        Answer::Settings(settings) => Ok(settings),
-        _ => Err(wrong_response()),
+    match ask(gateway, Question::Settings(proposal)).await {
+        Ok(Answer::Settings(settings)) => Ok(settings),
+        Ok(_) => Err(wrong_response()),
+        // The control group waits for a store, which mostly returns.
+        Err(error) if error.code == ErrorCode::NodeNeeded => Err(unavailable(error.message)),
+        Err(error) => Err(error),
     }
 }
 

@@ -4,8 +4,8 @@ use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use tidewell_model::Text;
 use tidewell_model::ids::excerpt;
+use tidewell_model::{Name, Text};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Right {
@@ -21,10 +21,13 @@ pub enum Right {
     /// `deploy:PREFIX`, whose prefix is of programs. It is a right apart, so that it passes no check for `Deploy`.
     Redeploy,
     Operate,
+    /// Not within a space. In place of a prefix it has the whole name of a change feed.
+    ChangeFeed,
 }
 
 impl Right {
-    const ALL: [Self; 6] = [Self::Read, Self::Write, Self::Post, Self::Query, Self::Deploy, Self::Operate];
+    const ALL: [Self; 7] =
+        [Self::Read, Self::Write, Self::Post, Self::Query, Self::Deploy, Self::Operate, Self::ChangeFeed];
 
     pub fn name(self) -> &'static str {
         match self {
@@ -34,6 +37,7 @@ impl Right {
             Self::Query => "query",
             Self::Deploy | Self::Redeploy => "deploy",
             Self::Operate => "operate",
+            Self::ChangeFeed => "feed",
         }
     }
 }
@@ -52,10 +56,15 @@ impl FromStr for Grant {
         let (name, prefix) = text.split_once(':').map_or((text, None), |(name, rest)| (name, Some(rest)));
         let Some(right) = Right::ALL.into_iter().find(|right| right.name() == name.trim()) else {
             let name = excerpt(name);
-            return Err(format!("{name:?} is not a right: use read, write, post, query, deploy or operate"));
+            return Err(format!(
+                "{name:?} is not a right: use read, write, post, query, deploy, operate or feed"
+            ));
         };
         match (right, prefix) {
             (Right::Operate, Some(_)) => Err(format!("{} takes no prefix", right.name())),
+            (Right::ChangeFeed, name) if name.is_none_or(|name| Name::new(name).is_err()) => {
+                Err(format!("{:?} names no feed: write it as in feed:warehouse", excerpt(text)))
+            }
             // An empty variable in a signer's template must not grant the whole space.
             (_, Some("")) => Err(format!("{text:?} has an empty prefix: leave out the ':' to allow all")),
             (Right::Deploy, Some(prefix)) => Ok(Self { right: Right::Redeploy, prefix: prefix.into() }),
@@ -87,6 +96,15 @@ impl Rights {
 
     pub(crate) fn texts(&self) -> Vec<String> {
         self.0.iter().map(Grant::to_string).collect()
+    }
+
+    pub(crate) fn has_change_feed(&self, name: &str) -> bool {
+        self.0.iter().any(|grant| grant.right == Right::ChangeFeed && grant.prefix == name)
+    }
+
+    /// Whether they are some, and none of them is within a space.
+    pub fn are_only_change_feeds(&self) -> bool {
+        !self.0.is_empty() && self.0.iter().all(|grant| grant.right == Right::ChangeFeed)
     }
 
     pub(super) fn from_items<'a>(items: impl Iterator<Item = &'a str>) -> Result<Self, String> {

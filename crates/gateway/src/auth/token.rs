@@ -182,6 +182,12 @@ impl Claims {
         Ok(Self { caller: Some(User::with_claims(self.sub.clone(), &shown)), ..self })
     }
 
+    /// For one who only reads change feeds.
+    pub fn consumer(user: &str, can: Rights, expires_at_s: u64) -> Result<Self, String> {
+        let claims = Self { sub: user.into(), admin: false, can, ..Self::admin(expires_at_s) };
+        claims.check_form().map(|()| claims)
+    }
+
     /// What a token says of itself, for a client that has no key to check it with.
     pub fn calls_itself_admin(token: &str) -> bool {
         jsonwebtoken::dangerous::insecure_decode::<Self>(token)
@@ -252,7 +258,12 @@ impl Claims {
             (true, _) if self.tenant.is_some_and(|tenant| tenant != 0) => {
                 Err("an admin token names no tenant; send the header `Tidewell-Tenant`".into())
             }
-            (false, None) => Err("it names no `space`".into()),
+            (false, None) if !self.can.are_only_change_feeds() => Err("it names no `space`".into()),
+            // A signer that lets each space choose its users' rights must not give one of them all spaces' data.
+            (false, Some(_)) if self.can.has_any(Right::ChangeFeed) => {
+                Err("a feed spans spaces, so a token with `feed:NAME` has no `space` and no other rights"
+                    .into())
+            }
             (false, _) if self.sub == ADMIN_USER => Err(format!("the user {ADMIN_USER} is reserved")),
             _ => Ok(()),
         }
@@ -317,6 +328,13 @@ impl Claims {
 
     pub(crate) fn require_admin(&self) -> Result<(), ApiError> {
         if self.admin { Ok(()) } else { Err(forbidden("this needs the admin token".into())) }
+    }
+
+    pub(crate) fn require_change_feed(&self, name: &Name) -> Result<(), ApiError> {
+        if self.admin || self.can.has_change_feed(name) {
+            return Ok(());
+        }
+        Err(forbidden(format!("this needs the admin token, or one with the right `feed:{name}`")))
     }
 
     /// The checks below take for granted that this one has passed.

@@ -2,6 +2,7 @@
 
 mod backlog;
 mod clients;
+mod consumers;
 mod dice;
 mod faults;
 mod growth;

@@ -21,6 +21,8 @@ use crate::local::{self, LocalCluster};
 
 const HISTORY: &str = "history.jsonl";
 const LONGEST_CALM_MS: u64 = 4_000;
+/// Less than the longest fault, so that some consumers fall further behind.
+const CHANGES_KEPT: Duration = Duration::from_secs(20);
 const WORKERS: usize = 4;
 
 #[derive(Debug, clap::Args)]
@@ -114,7 +116,8 @@ async fn run_locally(args: &Args, dir: PathBuf, recorder: Recorder) -> Result<Ve
     })?;
     let kinds = if args.faults.is_empty() { Kind::value_variants() } else { &args.faults };
     let client = Client::new(&cluster.urls(), &cluster.token)?;
-    let trial = mock.start_trial(client, Users::of(&cluster)?, args.load, recorder).await?;
+    let mut trial = mock.start_trial(client, Users::of(&cluster)?, args.load, recorder).await?;
+    trial.add_consumers(CHANGES_KEPT).await?;
     let clients = trial.clients.clone();
     let mut injector = Injector::new(&mut cluster, &clients);
     if kinds.contains(&Kind::Partition) {

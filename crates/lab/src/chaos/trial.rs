@@ -1,12 +1,14 @@
 //! One checked run: clients at work, whatever faults the caller plays meanwhile, and the verdict.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use tidewell_model::Text;
 
 use super::Deadline;
 use super::clients::Clients;
+use super::consumers::Consumers;
 use super::readout::read_out;
 use super::recorder::Recorder;
 use super::users::Users;
@@ -30,8 +32,12 @@ pub struct Load {
 }
 
 impl Load {
+    fn prefix(self) -> String {
+        format!("chaos-{}-", self.seed)
+    }
+
     fn space_names(self) -> Vec<Text> {
-        (0..self.spaces).map(|index| format!("chaos-{}-{index}", self.seed).into()).collect()
+        (0..self.spaces).map(|index| format!("{}{index}", self.prefix()).into()).collect()
     }
 }
 
@@ -39,6 +45,8 @@ pub struct Trial {
     pub clients: Arc<Clients>,
     workload: Workload,
     watchers: Watchers,
+    consumers: Option<Consumers>,
+    load: Load,
 }
 
 impl Trial {
@@ -63,7 +71,14 @@ impl Trial {
         (clients.following, clients.users) = (following, users);
         let clients = Arc::new(clients);
         let workload = Workload::start(&clients, load.seed, load.rate).await?;
-        Ok(Self { watchers: Watchers::start(&clients, load.seed), clients, workload })
+        Ok(Self { watchers: Watchers::start(&clients, load.seed), clients, workload, consumers: None, load })
+    }
+
+    /// Adds a change feed of its spaces, and clients that read it.
+    pub async fn add_consumers(&mut self, keep: Duration) -> Result<()> {
+        self.consumers =
+            Some(Consumers::start(&self.clients, &self.load.prefix(), keep, self.load.seed).await?);
+        Ok(())
     }
 
     /// Finishes a trial whose process has ended, and returns the whole history.
@@ -84,6 +99,9 @@ impl Trial {
         self.workload.stop().await?;
         read_out(&self.clients, deadline).await?;
         self.watchers.finish().await?;
+        if let Some(consumers) = self.consumers {
+            consumers.finish().await?;
+        }
         self.clients.recorder.history()
     }
 }

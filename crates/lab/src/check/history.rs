@@ -55,6 +55,13 @@ pub enum Entry {
         seq: Seq,
         docs: Vec<SeenDoc>,
     },
+    /// A page of the change feed of all spaces.
+    Changes {
+        consumer: Tag,
+        part: Text,
+        told: Vec<Told>,
+        is_current: bool,
+    },
     /// What a client had as a query's answer at a seq.
     Query {
         question: Question,
@@ -182,6 +189,24 @@ pub enum Selection {
 pub struct Watched {
     pub ids: Vec<Text>,
     pub prefixes: Vec<Text>,
+}
+
+/// Adjacent changes of one kind and seq. Receipts are left out.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Told {
+    /// Empty in a reset of all.
+    pub space: Text,
+    pub tenant: u64,
+    pub seq: Seq,
+    pub tidings: Tidings,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Tidings {
+    Reset,
+    State { cells: Vec<(Text, Cell)>, through: Text },
+    Commit(Vec<(Text, Cell)>),
 }
 
 /// How a client came by a query's answer.

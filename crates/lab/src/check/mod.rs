@@ -4,6 +4,7 @@
 //! claims to have put it. The checker replays them in that order on a plain map, and demands that
 //! every read fits and that the order agrees with real time. A false claim can only fail the check.
 
+mod change_feeds;
 pub mod clocks;
 mod effects;
 mod events;
@@ -66,6 +67,7 @@ pub fn check(history: &[Record]) -> Verdict {
     let mut output = replay::Output::default();
     index.spaces.keys().for_each(|space| replay::replay(&index, space, &mut output, &mut verdict));
     effects::check(&index, &output.sent, &failures, &mut verdict);
+    change_feeds::check(history, &index, &output.writes, &mut verdict);
     times::check(history, &index, &mut verdict);
     requests::check(history, &index, &output.made, &mut verdict);
     verdict

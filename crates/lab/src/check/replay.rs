@@ -46,11 +46,12 @@ struct Replay<'a, 'b> {
     output: &'b mut Output<'a>,
 }
 
-/// What committed runs sent and requested, each space's in the order of its runs.
+/// What committed runs sent, requested and wrote, each space's in the order of its runs.
 #[derive(Default)]
 pub struct Output<'a> {
     pub sent: Sends<'a>,
     pub made: Vec<Made<'a>>,
+    pub writes: BTreeMap<&'a str, super::change_feeds::Writes>,
 }
 
 pub fn replay<'a>(index: &Index<'a>, space: &'a str, output: &mut Output<'a>, verdict: &mut Verdict) {
@@ -58,6 +59,7 @@ pub fn replay<'a>(index: &Index<'a>, space: &'a str, output: &mut Output<'a>, ve
     let timeline = Timeline::new(index, records);
     timeline.check(index, records, verdict);
     let actions = actions(records, verdict);
+    output.writes.extend((!space.is_empty()).then(|| (space, BTreeMap::new())));
     let mut replay = Replay {
         space,
         index,
@@ -164,6 +166,8 @@ impl<'a> Replay<'a, '_> {
 
     fn write(&mut self, id: &Text, cell: Cell) {
         self.triggers.before_write(id, &self.state);
+        let commit = self.output.writes.entry(self.space).or_default().entry(self.seq).or_default();
+        commit.entry(id.clone()).or_insert((self.state.get(id), cell)).1 = cell;
         self.state.write(id, self.seq, cell);
         let versions = self.versions.entry(id.clone()).or_default();
         versions.pop_if(|(seq, _)| *seq == self.seq);

@@ -67,6 +67,16 @@ pub enum Violation {
     WatchWentBack,
     /// A watched query never came to its result on the last state.
     WatchLeftBehind,
+    /// A change feed left out a commit or a part of one, or said too early that its consumer was up to date.
+    ChangeSkipped,
+    /// It told of a space's changes out of their order, or twice.
+    ChangeOrder,
+    /// It told of a write that no commit made.
+    PhantomChange,
+    /// It told of another space, part or tenant than its own.
+    ForeignChange,
+    /// It left its consumer with something other than the state at its seq.
+    WrongFeedState,
     /// A request was ordered before one that had been answered when it began.
     RealTimeOrder,
     UnexpectedAnswer,

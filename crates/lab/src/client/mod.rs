@@ -5,6 +5,7 @@
 //! one answers for good, so they take only requests that are safe to repeat.
 
 mod api;
+mod changes;
 mod cluster;
 mod events;
 mod homes;
@@ -27,6 +28,7 @@ use hyper::header::{AUTHORIZATION, HOST, HeaderValue};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 pub use api::{Doc, Docs, EventReply, EventState, SpaceStatus};
+pub use changes::{Change, ChangePage};
 pub use cluster::{ClusterView, NodeView};
 pub use events::Events;
 pub use homes::Homes;

@@ -80,8 +80,8 @@ pub use self::timing::{
     run_two_wrong_clocks,
 };
 pub use self::trial::{
-    Passed, run_restoring_seed, run_seed, run_seed_with_one_wrong_clock, run_seed_with_wrong_clocks,
-    run_splitting_seed, run_strained_seed,
+    Passed, run_restoring_seed, run_seed, run_seed_with_consumers, run_seed_with_one_wrong_clock,
+    run_seed_with_wrong_clocks, run_splitting_seed, run_strained_seed,
 };
 pub use self::troubled_recovery::run_troubled_recovery;
 pub use self::twins::run_twins;
@@ -116,6 +116,12 @@ pub struct Args {
     /// Has every seed split its busy shards again and again, with faults at each step
     #[arg(long, group = "scenario")]
     splitting: bool,
+    /// Adds a change feed and its consumers, through splits and restores too
+    #[arg(long, group = "scenario")]
+    feeds: bool,
+    /// Checks only that no write, token or change feed crosses from one tenant of a name to another
+    #[arg(long, group = "scenario")]
+    tenants: bool,
     /// Has clocks jump and miss suspends in every seed
     #[arg(long, group = "scenario")]
     wrong_clocks: bool,
@@ -206,6 +212,8 @@ fn simulate(args: &Args) -> Result<Summary> {
         (true, _) => run_strained_seed,
         (_, true) => run_restoring_seed,
         _ if args.splitting => run_splitting_seed,
+        _ if args.feeds => run_seed_with_consumers,
+        _ if args.tenants => run_tenants,
         _ if args.wrong_clocks => run_seed_with_wrong_clocks,
         _ if args.one_wrong_clock => run_seed_with_one_wrong_clock,
         _ if args.crowded => run_crowded,

@@ -1,8 +1,8 @@
 //! One name passes from tenant to tenant under faults, while the writes, tokens and deletions of all of them keep coming.
-//! Each document's id says whose it is, so every listing shows whether one has acted on another.
+//! Each document's id says whose it is, so every listing shows whether one has acted on another. So does a change feed.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -20,7 +20,7 @@ use super::trial::{Passed, connect, run_alone};
 use super::world::World;
 use super::world::fault_kinds::Kind;
 use super::world::knobs::Knobs;
-use crate::client::{Client, Docs, Method, Request};
+use crate::client::{ChangePage, Client, Docs, Method, Request};
 
 const SPACE: &str = "/v1/spaces/rented";
 const STRAGGLERS: usize = 6;
@@ -39,14 +39,22 @@ pub fn run_tenants(seed: u64) -> Result<Passed> {
         machines.iter_mut().for_each(Machine::start);
         let client = connect(&machines)?;
         client.found().await;
+        client.add_change_feed("all", "", Duration::from_secs(30 * DAY_S)).await?;
 
         let mut injector = Injector::new(&world, machines);
         let (former, present, is_leaving, saved, numbered, is_over) = Default::default();
         let name = Rented { world: &world, client, former, present, is_leaving, saved, numbered, is_over };
+        let is_still = Cell::new(false);
         let faults = async { injector.play(world.knobs.length).await.map(|()| name.is_over.set(true)) };
         let stragglers = try_join_all((0..STRAGGLERS).map(|_| name.straggle()));
-        let ((), (), refused) = tokio::try_join!(faults, name.pass_on(), stragglers)?;
-        let counts = [("deletions", name.former.borrow().len() as u64), ("refusals", refused.iter().sum())];
+        let passing_on = async { name.pass_on().await.map(|()| is_still.set(true)) };
+        let ((), (), refused, changes) =
+            tokio::try_join!(faults, passing_on, stragglers, name.consume(&is_still))?;
+        let counts = [
+            ("deletions", name.former.borrow().len() as u64),
+            ("refusals", refused.iter().sum()),
+            ("changes", changes),
+        ];
         Ok(Passed::of(&world, BTreeMap::from(counts.map(|(what, count)| (what.into(), count)))))
     })
 }
@@ -126,6 +134,47 @@ impl Rented<'_> {
             self.is_leaving.set(false);
         }
         Ok(())
+    }
+
+    /// Keeps a copy of the space from a change feed, which must only ever hold one tenant's documents. Returns how many it got.
+    async fn consume(&self, is_still: &Cell<bool>) -> Result<u64> {
+        let (mut cursor, mut copy, mut last, mut count) = (String::new(), BTreeSet::new(), (0, 0), 0);
+        loop {
+            // Stragglers' writes may arrive at any time, so it must have what was there before it asked.
+            let due: Option<Docs> =
+                if is_still.get() { Some(self.client.call(&listing()).await?) } else { None };
+            let request =
+                Request::changes("all", &cursor, Duration::ZERO, &format!("bytes={}", 1 << self.below(16)));
+            let Ok(ChangePage::<Value> { changes, next, more }) = self.client.call(&request).await else {
+                continue;
+            };
+            for change in changes {
+                ensure!(
+                    change.space.is_empty() || (change.tenant, change.seq) >= last,
+                    "{change:?} follows {last:?}"
+                );
+                if change.reset {
+                    copy.clear();
+                } else {
+                    copy.insert(change.id.clone());
+                    count += 1;
+                }
+                let foreign = copy.iter().find(|id| !belongs_to(change.tenant, id));
+                ensure!(foreign.is_none(), "a consumer has {foreign:?} beside {change:?}");
+                last = (change.tenant, change.seq);
+            }
+            if let Some(Docs { docs, .. }) = due.filter(|_| !more) {
+                let lacking = docs.iter().find(|doc| !copy.contains(doc.id.as_str()));
+                let stale = copy.iter().find(|id| !belongs_to(self.present.get(), id));
+                ensure!(
+                    lacking.is_none() && stale.is_none(),
+                    "a consumer lacks {lacking:?}, or still has {stale:?}"
+                );
+                return Ok(count);
+            }
+            cursor = next;
+            sleep(Duration::from_millis(self.below(if more { 50 } else { 1_500 }))).await;
+        }
     }
 
     /// Makes single attempts, which may arrive long after it has gone on. Returns how many were rightly refused.

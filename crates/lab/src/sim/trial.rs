@@ -84,6 +84,13 @@ pub fn run_splitting_seed(seed: u64) -> Result<Passed> {
     run_alone(simulate(seed, World::new(seed, Knobs::splitting)))
 }
 
+/// With consumers of a change feed. A third of the seeds split their shards again and again, and a third restore all stores.
+pub fn run_seed_with_consumers(seed: u64) -> Result<Passed> {
+    let knobs = [Knobs::draw, Knobs::splitting, Knobs::restoring][seed as usize % 3];
+    let keep = if seed % 4 == 3 { Duration::from_secs(1) } else { Duration::from_secs(30 * 86_400) };
+    run_alone(simulate(seed, World::new(seed, |rng| Knobs { changes_kept: Some(keep), ..knobs(rng) })))
+}
+
 pub fn run_seed_with_wrong_clocks(seed: u64) -> Result<Passed> {
     run_alone(simulate(seed, World::new(seed, Knobs::with_wrong_clocks)))
 }
@@ -179,10 +186,13 @@ async fn simulate(seed: u64, world: Arc<World>) -> Result<Passed> {
         recorder.record("", 0, Entry::TriggersLimited);
     }
     let users = Users(Some(token_key()));
-    let trial =
+    let mut trial =
         Trial::start_with_outside(client, load, recorder, Some(OUTSIDE.into()), following(seed), users)
             .await?;
     world.outside.get_or_init(|| Outside::new(trial.clients.clone()));
+    if let Some(keep) = world.knobs.changes_kept {
+        trial.add_consumers(keep).await?;
+    }
     let clients = trial.clients.clone();
     injector.clients = Some(clients.clone());
     if !world.knobs.has(Kind::ClockJump) {
@@ -198,6 +208,10 @@ async fn simulate(seed: u64, world: Arc<World>) -> Result<Passed> {
     history
         .extend(injector.wall_clocks().into_iter().map(Entry::WallClock).chain(stamps::take()).map(record));
     let checked = check(&history).into_result()?.checked;
+    if world.knobs.changes_kept.is_some() {
+        // Its rows must then go, like keys and outcomes.
+        clients.client.remove_change_feed(&format!("chaos-{seed}-all")).await?;
+    }
     injector.demand_equal_copies().await?;
     injector.demand_expiry().await?;
     let mut counts = injector.done;

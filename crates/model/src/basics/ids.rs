@@ -87,8 +87,14 @@ impl Name {
 
     /// Where the space of this name lies among the shards. Part of the stored format.
     pub fn space_hash(&self) -> SpaceHash {
-        xxh3_64(self.as_bytes())
+        hash_of_name(self)
     }
+}
+
+/// See [`Name::space_hash`].
+#[inline]
+pub fn hash_of_name(space: &str) -> SpaceHash {
+    xxh3_64(space.as_bytes())
 }
 
 /// What the ids of indexes' rows start with. To programs and clients, these are derived values that do not exist.

@@ -81,6 +81,10 @@ pub const WATCH_TARGETS: usize = 1_000;
 pub const WATCH_DOCS: usize = 10_000;
 pub const WATCH_BYTES: usize = 8 * MIB;
 
+/// Of a cluster. Each commit's space is compared with all their prefixes.
+pub const CHANGE_FEEDS: usize = 64;
+pub const CHANGE_FEED_KEEP_MS: std::ops::RangeInclusive<u64> = 1_000..=366 * 24 * 3_600 * 1_000;
+
 /// Events that cause events: see [`crate::hops`].
 pub const CHANGE_HOPS: u8 = 64;
 pub const SEND_HOPS: u16 = 10_000;
@@ -117,6 +121,6 @@ const _: () = {
     assert!(
         RUN_OUTPUT_BYTES + rows * ROW_BYTES + LOG_BYTES + TRIGGER_BYTES + 4 * PAYLOAD_BYTES <= EDIT_BYTES
     );
-    // An entry and a message take other rows along until they are full.
-    assert!(2 * EDIT_BYTES <= MESSAGE_BYTES);
+    // An entry and a message take other rows along until they are full, and a change log has their documents again.
+    assert!(4 * EDIT_BYTES <= MESSAGE_BYTES);
 };

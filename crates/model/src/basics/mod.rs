@@ -1,6 +1,7 @@
 //! Ids, values, limits, errors and time.
 
 pub mod backoff;
+pub mod compressor;
 pub mod error;
 pub mod event_error;
 pub mod ids;

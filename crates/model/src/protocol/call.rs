@@ -19,6 +19,7 @@ pub enum Call {
     Survey(SpaceHash, Filter),
     ClearFaults(SpaceHash),
     Cut(SpaceHash, CutStep),
+    Changes(crate::change_feed::Ask),
     Settle(SpaceHash, Arc<Settings>),
     /// To the store that keeps a snapshot.
     Pinned(NodeId, Option<Name>, PinnedRead),
@@ -45,6 +46,7 @@ impl Call {
             Self::ClearFaults(hash) | Self::Cut(hash, _) | Self::Survey(hash, _) | Self::Settle(hash, _) => {
                 Some(*hash)
             }
+            Self::Changes(ask) => Some(ask.track.hash()),
             Self::Query(..) | Self::Order(_) | Self::Inspect(..) | Self::Pinned(..) => None,
         }
     }
@@ -63,6 +65,7 @@ impl Call {
             Self::ClearFaults(_) | Self::Cut(..) | Self::Pinned(..) | Self::Survey(..) | Self::Settle(..) => {
                 true
             }
+            Self::Changes(_) => true,
             Self::Query(..) | Self::Order(_) | Self::Inspect(..) => false,
         }
     }
@@ -87,6 +90,7 @@ impl Call {
             }
             Self::ClearFaults(hash) => Message::ClearFaults { id, hash: *hash },
             Self::Settle(hash, settings) => Message::Settle { id, hash: *hash, settings: settings.clone() },
+            Self::Changes(ask) => Message::Changes { id, ask: Box::new(ask.clone()) },
             &Self::Cut(hash, step) => Message::Cut { id, hash, step },
             Self::Pinned(_, space, read) => {
                 Message::Pinned { id, space: space.clone(), read: Box::new(read.clone()) }

@@ -111,6 +111,13 @@ pub enum Message {
         hash: SpaceHash,
         settings: Arc<Settings>,
     },
+    /// To the leader of the shard that holds the track's hash, which answers with `Changes`. From version 6.
+    Changes {
+        id: CallId,
+        ask: Box<crate::change_feed::Ask>,
+    },
+    /// As `NearlyFull`, but well before that, and only while the cluster has a change feed.
+    ShortOfRoom,
 }
 
 /// For which of a name's tenants a call is made. Any other refuses it.
@@ -159,22 +166,20 @@ pub struct ReadJob {
 
 impl ReadJob {
     /// A read of a whole shard has no space.
-    pub fn pinned(asker: NodeId, id: CallId, space: Option<Name>, read: PinnedRead) -> Self {
+    pub fn on_this_copy(asker: NodeId, id: CallId, space: Option<Name>, request: Request) -> Self {
         let space = space.unwrap_or_else(|| Name::new("none").expect("it is a name"));
-        Self {
-            asker,
-            id,
-            space,
-            request: Request::Pinned(Box::new(read)),
-            min_seq: 0,
-            other_copies: Vec::new(),
-        }
+        Self { asker, id, space, request, min_seq: 0, other_copies: Vec::new() }
+    }
+
+    pub fn pinned(asker: NodeId, id: CallId, space: Option<Name>, read: PinnedRead) -> Self {
+        Self::on_this_copy(asker, id, space, Request::Pinned(Box::new(read)))
     }
 
     /// A hash of the shard that it reads.
     pub fn hash(&self) -> SpaceHash {
         match &self.request {
             Request::Pinned(read) if let Some(first) = read.shard() => first,
+            Request::Changes(ask, _) => ask.track.hash(),
             _ => self.space.space_hash(),
         }
     }

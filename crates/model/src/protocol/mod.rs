@@ -3,6 +3,7 @@
 pub mod backup;
 mod call;
 pub mod caller;
+pub mod change_feed;
 pub mod cluster;
 pub mod cluster_history;
 pub mod delta;

@@ -146,6 +146,8 @@ pub enum Request {
     IndexErrors,
     /// `Done` or `Superseded`. Puts the error of a query into the space's log. From version 6.
     LogQueryError { epoch: Epoch, program: Name, query: Name, text: String },
+    /// `Changes`. Only in a read's job, whose store adds the shard's range and era as it takes the snapshot.
+    Changes(Box<crate::change_feed::Ask>, Option<(crate::storage::HashRange, crate::era::Era)>),
 }
 
 impl Request {
@@ -396,6 +398,7 @@ pub enum Response {
     /// `Spaces`, with the failures of each. From version 6.
     RankedSpaces(Surveyed, Vec<u64>),
     IndexErrors(Vec<(BrokenIndex, Json)>),
+    Changes(Box<crate::change_feed::Stride>),
 }
 
 /// Why a request got no [`Response`].

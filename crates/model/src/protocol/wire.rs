@@ -86,6 +86,8 @@ impl Label {
                 Self::Member
             }
             Message::NearlyFull
+            | Message::ShortOfRoom
+            | Message::Changes { .. }
             | Message::Succession(_)
             | Message::Reread(_)
             | Message::Backup(_)

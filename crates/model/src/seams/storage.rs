@@ -38,6 +38,17 @@ impl Table {
 pub struct Period(pub [u8; 4]);
 
 impl Period {
+    /// The tables from this one on hold segments of change logs, and their names are no times.
+    const FIRST_OF_CHANGE_LOGS: u32 = 1 << 31;
+
+    pub fn of_change_log(segment: u32) -> Self {
+        (Self::FIRST_OF_CHANGE_LOGS | segment).into()
+    }
+
+    pub fn is_of_a_change_log(self) -> bool {
+        u32::from(self) >= Self::FIRST_OF_CHANGE_LOGS
+    }
+
     pub fn end(self) -> Millis {
         Millis::from(u32::from(self)) * 1000
     }
@@ -165,6 +176,9 @@ pub trait Txn: View {
 
     /// What follows may go into a later entry. So no entry is much larger than what lies between two calls.
     fn allow_cut(&mut self) {}
+
+    /// Adds [records](crate::change_feed::records) to the shard's change log, in the same entry as the last writes.
+    fn annex(&mut self, _records: &[u8]) {}
 }
 
 /// Tables in memory, for tests and simulations. A clone is a cheap snapshot.

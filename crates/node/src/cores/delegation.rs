@@ -109,6 +109,8 @@ pub enum Report {
 pub struct Proposal {
     /// No part may be divided between log entries.
     pub rows: Vec<Part>,
+    /// Those of the change log, as the lane knows them.
+    pub terms: tidewell_model::change_feed::Terms,
     pub claim: Option<Claim>,
     pub held: Vec<Action>,
     pub layer: Layer,

@@ -287,6 +287,7 @@ impl<S: View> Leaders<S> {
     fn end_unopened(&mut self, session: Session) {
         self.around.proposals.push(Proposal {
             rows: Vec::new(),
+            terms: Default::default(),
             claim: None,
             held: Vec::new(),
             layer: Layer { session, lane: self.around.lane, number: 0, is_awaited: false },

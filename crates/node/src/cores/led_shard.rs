@@ -160,7 +160,8 @@ impl LedShard {
             || self.pending.bytes() >= around.pending_bytes / 2;
         let layer = Layer { session: self.session, lane: around.lane, number, is_awaited };
         let (claim, sealed_at) = (self.claim.take(), around.now.mono);
-        around.proposals.push(Proposal { rows, claim, held, layer, is_last, sealed_at });
+        let terms = self.rules.change_log_terms();
+        around.proposals.push(Proposal { rows, terms, claim, held, layer, is_last, sealed_at });
     }
 
     pub fn on_applied(&mut self, layer: u64) {

@@ -7,6 +7,7 @@
 
 mod arrivals;
 pub mod backups;
+mod change_logs;
 mod commits;
 pub mod delegation;
 mod elections;

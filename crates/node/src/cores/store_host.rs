@@ -9,10 +9,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_control::{Activity, Appetite, Policy, Remarks, ShardReport};
+use tidewell_model::change_feed::Terms;
 use tidewell_model::cluster::{CONTROL_GROUP, ClusterMessage, MapChange};
+use tidewell_model::era::Era;
 use tidewell_model::following::{BackupNotice, ShardLog};
 use tidewell_model::message::{CallId, ReadJob};
-use tidewell_model::request::Refusal;
+use tidewell_model::request::{Refusal, Request};
 use tidewell_model::routing::Route;
 use tidewell_model::storage::ReadError;
 use tidewell_model::succession::SuccessionMessage;
@@ -23,6 +25,7 @@ use tidewell_replica::{AppliedLog, Engine, Event, GroupStatus, Log, Reluctance, 
 use tidewell_store::{Action, AgeClock, Counters, HttpAnswer, Stats};
 
 use super::backups::{WithLog, concerns_log, notice_of};
+use super::change_logs::ChangeLogs;
 use super::commits::Commits;
 use super::delegation::{Held, Item, LaneReadings, Layer, News, Proposal, Report, Session};
 use super::elections::Elections;
@@ -75,6 +78,7 @@ pub struct StoreHost<E: Engine> {
     boot: BootId,
     sessions: u64,
     lineage: Lineage,
+    change_logs: ChangeLogs,
     elections: Elections,
     /// The shards that are between two sessions, and until when the lanes keep their calls for the next leader.
     vacated: BTreeMap<ShardId, Millis>,
@@ -120,6 +124,7 @@ impl<E: Engine> StoreHost<E> {
             delegated: BTreeMap::new(),
             sessions: 0,
             lineage: Lineage::default(),
+            change_logs: ChangeLogs::default(),
             elections: Elections::default(),
             vacated: BTreeMap::new(),
             rollbacks_noticed: 0,
@@ -165,6 +170,7 @@ impl<E: Engine> StoreHost<E> {
 
     pub fn on_map(&mut self, change: &MapChange) {
         self.smallest_disk = change.smallest_disk.or(self.smallest_disk);
+        change.settings.iter().for_each(|settings| self.change_logs.on_map(Terms::of(settings)));
         self.steering.on_map(&mut self.replicas, change);
     }
 
@@ -216,6 +222,13 @@ impl<E: Engine> StoreHost<E> {
                     tell_all(&mut self.news, || Item::NearlyFull(shard.session));
                 }
             }
+            Message::ShortOfRoom => self.change_logs.on_short_of_room(from, now),
+            Message::Changes { id, ask } => match self.replicas.leader_of(ask.track.hash()) {
+                Some(mut leader) => leader.hold(
+                    Action::Read(ReadJob::on_this_copy(from, id, None, Request::Changes(ask, None))).into(),
+                ),
+                None => self.redirect(from, id, ask.track.hash()),
+            },
             Message::Succession(message) => self.succession.receive(now, from, *message),
             Message::Backup(notice) => self.on_backup(*notice),
             Message::Reread(job) => self.reads.push(*job),
@@ -234,12 +247,17 @@ impl<E: Engine> StoreHost<E> {
     pub fn set_room(&mut self, room: Option<u64>) {
         self.room = room;
         self.replicas.set_nearly_full(room == Some(0));
-        if room != Some(0) {
+        let is_short = room.is_some_and(|room| self.change_logs.is_short_of_room(room, self.disk_bytes));
+        let warnings =
+            [(room == Some(0)).then_some(Message::NearlyFull), is_short.then_some(Message::ShortOfRoom)];
+        if warnings == [None, None] {
             return;
         }
         let shards = self.replicas.status().into_iter().filter(|group| group.group != CONTROL_GROUP);
         let leaders = BTreeSet::from_iter(shards.filter_map(|group| group.route?.leader));
-        self.work.messages.extend(leaders.into_iter().map(|leader| (leader, Message::NearlyFull)));
+        for warning in warnings.into_iter().flatten() {
+            self.work.messages.extend(leaders.iter().map(|&leader| (leader, warning.clone())));
+        }
     }
 
     pub fn on_report(&mut self, report: Report) {
@@ -343,7 +361,9 @@ impl<E: Engine> StoreHost<E> {
             let members = self.steering.report(group.route.clone()?, &group.copies)?;
             let load = self.succession.load_of(group.group);
             let Stats { spaces, split_at, .. } = stats.get(&group.group).copied().unwrap_or_default();
-            Some(ShardReport { bytes: group.size_bytes, spaces, load, split_at, ..members })
+            // No split would make its change log smaller.
+            let bytes = group.size_bytes.saturating_sub(self.change_logs.bytes(group.group));
+            Some(ShardReport { bytes, spaces, load, split_at, ..members })
         };
         let to_reencrypt = |(&group, stats): (&ShardId, &Stats)| {
             let is_open = self.readings.iter().all(|lane| lane.shards.iter().any(|part| part.0 == group));
@@ -422,6 +442,7 @@ impl<E: Engine> StoreHost<E> {
         self.replicas.tick(now);
         self.tick.follow_lag(Duration::from_millis(self.replicas.least_lag()));
         self.tick_succession();
+        self.tend_change_logs();
         self.steering.tick(&mut self.replicas, &mut self.succession, now);
         for (group, at) in self.steering.splits.drain(..) {
             mark!("a leader stops serving for a split");
@@ -431,6 +452,7 @@ impl<E: Engine> StoreHost<E> {
         for (group, _) in self.delegated.extract_if(.., |_, shard| shard.ends_at.is_some_and(|at| at <= now))
         {
             mark!("a lane is too late with its last proposal");
+            self.change_logs.end(group);
             self.replicas.end_delegation(group);
         }
         for (&group, shard) in self.delegated.iter_mut().filter(|(_, shard)| shard.ends_at.is_none()) {
@@ -441,6 +463,20 @@ impl<E: Engine> StoreHost<E> {
             if let Some(route) = self.replicas.route(group).filter(|route| *route != shard.route) {
                 tell_all(&mut self.news, || Item::Route(route.clone()));
                 shard.route = route;
+            }
+        }
+    }
+
+    fn tend_change_logs(&mut self) {
+        let now = self.millis();
+        let due = self.change_logs.due(now);
+        let copies = if due.is_empty() { 1 } else { self.replicas.held().count().max(1) };
+        let disk_bytes = self.smallest_disk.unwrap_or(self.disk_bytes) / copies as u64;
+        for group in due {
+            let rows = self.change_logs.tend(&self.delegated[&group].route, disk_bytes, now);
+            if !rows.is_empty() {
+                // If it is refused, so is all that follows in this session.
+                self.replicas.hand_in(group, rows, None, Held { actions: Vec::new(), layer: None }).ok();
             }
         }
     }
@@ -502,7 +538,7 @@ impl<E: Engine> StoreHost<E> {
             period: self.tick.period,
             delay,
         });
-        for Proposal { rows, claim, held, layer, is_last, .. } in std::mem::take(&mut self.proposals) {
+        for Proposal { rows, terms, claim, held, layer, is_last, .. } in std::mem::take(&mut self.proposals) {
             let (group, held) = (layer.session.group, Held { actions: held, layer: Some((layer, self.now)) });
             self.commits.on_proposal(self.now);
             // Once one of a session's proposals is refused, so are all later ones, which may rest on it.
@@ -514,6 +550,7 @@ impl<E: Engine> StoreHost<E> {
             };
             shard.open_lanes -= usize::from(is_last);
             let has_ended = shard.open_lanes == 0;
+            let rows = self.change_logs.enter(group, terms, rows, self.millis());
             self.replicas.hand_in(group, rows, claim, held).unwrap_or_else(|held| self.abandon(held));
             if has_ended {
                 self.complete_session(group);
@@ -527,6 +564,7 @@ impl<E: Engine> StoreHost<E> {
             return;
         };
         mark!("every lane has handed in its last proposal");
+        self.change_logs.end(group);
         self.replicas.end_delegation(group);
         if let Some(present) = self.replicas.route(group) {
             let reign = Reign { leadership: session.leadership, age_clock };
@@ -596,7 +634,7 @@ impl<E: Engine> StoreHost<E> {
     }
 
     fn begin_session(&mut self, group: ShardId, term: u64, is_first: bool) {
-        let Some(route) = self.replicas.route(group) else { return };
+        let (now, Some(route)) = (self.millis(), self.replicas.route(group)) else { return };
         let Some(mut leader) = self.replicas.leader(group) else { return };
         leader.delegate();
         self.sessions += 1;
@@ -606,6 +644,9 @@ impl<E: Engine> StoreHost<E> {
                 leadership: Leadership::draw(&[self.boot, self.sessions]),
                 age_clock: AgeClock::default(),
             });
+        if let Some(error) = self.change_logs.begin(&leader, &route, leadership, now) {
+            self.on_report(Report::ReadError(route.range.first, error));
+        }
         tracing::info!(shard = group, term, %leadership, "leading");
         let (session, open_lanes) = (Session { group, leadership }, self.news.len());
         self.succession.on_begin(self.millis(), session);
@@ -634,6 +675,13 @@ impl<E: Engine> StoreHost<E> {
             .drain(..)
             .partition(|job| job.is_of_kept_snapshot() || self.replicas.holds(job.hash()));
         others.into_iter().for_each(|job| self.redirect(job.asker, job.id, job.hash()));
+        for job in &mut held {
+            if let Request::Changes(ask, shard) = &mut job.request {
+                let route =
+                    self.replicas.group_of(ask.track.hash()).and_then(|group| self.replicas.route(group));
+                *shard = route.map(|route| (route.range, Era::of(route.generation)));
+            }
+        }
         for job in Vec::from_iter(held.extract_if(.., |job| concerns_log(job))) {
             match self.replicas.applied_log(job.hash()) {
                 Some(log) => self.start_log_read(job, log),

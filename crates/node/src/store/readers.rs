@@ -108,7 +108,7 @@ pub(super) fn start(
                     ));
                     Some((served.to, served.message))
                 } else {
-                    inbox.answer(&switchboard, job.space.space_hash(), serve(job, &*snapshot, clock.now()))
+                    inbox.answer(&switchboard, job.hash(), serve(job, &*snapshot, clock.now()))
                 };
                 match (answer, unsent) {
                     (Some((to, reply)), Some(mut unsent)) => {

@@ -35,6 +35,16 @@ pub struct Part {
     pub(crate) rows: Bytes,
     /// The same as an entry of its own.
     pub packed: Option<Bytes>,
+    /// See [`tidewell_model::storage::Txn::annex`]. It is for whoever hands the part in, and no part of the entry.
+    pub annex: Vec<u8>,
+    pub(crate) is_tied: bool,
+}
+
+impl Part {
+    /// It goes into the same entry as the part before it.
+    pub fn tied(self) -> Self {
+        Self { is_tied: true, ..self }
+    }
 }
 
 /// Packed if that is allowed, and they all are.

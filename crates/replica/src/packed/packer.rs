@@ -3,15 +3,13 @@
 //! Each value is whole, so an entry needs nothing of the state. Only 0.4.0 logged deltas, which are lost with their base.
 
 use bytes::Bytes;
-use lz4_flex::block::{CompressTable, compress_into_with_table, get_maximum_output_size};
+use tidewell_model::compressor::Compressor;
 use tidewell_model::delta::{put_bytes, put_number};
 use tidewell_model::{HashMap, SpaceHash};
 
 use super::{DELETED, LZ4, PACKED, PLAIN};
 use crate::command::{Row, Rows, table_number};
 
-/// A shorter value has next to nothing that repeats.
-const LEAST_COMPRESSED_BYTES: usize = 192;
 /// About what a space writes for one event.
 const BYTES_PER_SPACE: usize = 1_024;
 /// The most that an entry's kind and two lengths take.
@@ -19,22 +17,11 @@ const HEAD_BYTES: usize = 21;
 const KEPT_BYTES: usize = 128 << 10;
 
 /// One for each thread that writes rows.
+#[derive(Default)]
 pub struct Packer {
-    /// One is cleared for each value, so the short ones have a smaller.
-    tables: [CompressTable; 2],
-    /// These two keep their memory.
+    compressor: Compressor,
+    /// It keeps its memory.
     part: Vec<u8>,
-    compressed: Vec<u8>,
-}
-
-impl Default for Packer {
-    fn default() -> Self {
-        Self {
-            tables: [CompressTable::small(), CompressTable::large()],
-            part: Vec::new(),
-            compressed: Vec::new(),
-        }
-    }
 }
 
 impl Packer {
@@ -43,7 +30,9 @@ impl Packer {
         let (mut spaces, mut last) =
             (HashMap::with_capacity_and_hasher(rows.len() / BYTES_PER_SPACE, Default::default()), None);
         for Row { table, key, value } in Rows::of(rows).expect("they come from a writer") {
-            let shrunk = value.and_then(|value| self.compress(value));
+            // Such a row has many spaces' values, each of which is compressed already.
+            let is_mixed = table.period().is_some_and(|it| it.is_of_a_change_log());
+            let shrunk = value.filter(|_| !is_mixed).and_then(|value| self.compressor.compress(value));
             let form = shrunk.map_or(value.map_or(DELETED, |_| PLAIN), |_| LZ4);
             part.push(form | table_number(table));
             part.extend(table.period().iter().flat_map(|period| period.0));
@@ -75,20 +64,8 @@ impl Packer {
         part.clear();
         part.shrink_to(KEPT_BYTES);
         self.part = part;
-        self.compressed.truncate(KEPT_BYTES);
-        self.compressed.shrink_to(KEPT_BYTES);
+        self.compressor.shrink_to(KEPT_BYTES);
         entry.into()
-    }
-
-    /// `None` unless that saves an eighth.
-    fn compress(&mut self, value: &[u8]) -> Option<&[u8]> {
-        if value.len() < LEAST_COMPRESSED_BYTES {
-            return None;
-        }
-        self.compressed.resize(get_maximum_output_size(value.len()).max(self.compressed.len()), 0);
-        let table = &mut self.tables[usize::from(value.len() >= usize::from(u16::MAX))];
-        let len = compress_into_with_table(value, &mut self.compressed, table).expect("it has room");
-        (len <= value.len() - value.len() / 8).then_some(&self.compressed[..len])
     }
 }
 

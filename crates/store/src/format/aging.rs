@@ -9,12 +9,14 @@ use tidewell_model::storage::{Period, Table};
 use super::Family;
 
 const TABLES_PER_PERIOD: u32 = 2;
+/// Later tables are those of change logs.
+const LAST_PERIOD: u32 = (1 << 31) - TABLES_PER_PERIOD;
 
-/// The period of about this length that holds `age`. It ends after `age`, for the clock's first 136 years.
+/// The period of about this length that holds `age`. It ends after `age`, for the clock's first 68 years.
 pub fn period_around(age: Millis, length: Millis) -> Period {
     let step = Millis::from(TABLES_PER_PERIOD);
     let seconds = (length / 1000 / step).max(1) * step;
-    u32::try_from((age / 1000 / seconds + 1) * seconds).unwrap_or(u32::MAX - 1).into()
+    u32::try_from((age / 1000 / seconds + 1) * seconds).map_or(LAST_PERIOD, |end| end.min(LAST_PERIOD)).into()
 }
 
 /// The names of a period's tables.
@@ -24,7 +26,9 @@ pub fn tables_of(period: Period) -> [Period; TABLES_PER_PERIOD as usize] {
 
 /// The period whose keys this table holds, if it holds keys.
 pub fn period_of_keys(table: Table) -> Option<Period> {
-    table.period().filter(|&period| u32::from(period) % TABLES_PER_PERIOD == 0)
+    table
+        .period()
+        .filter(|&period| u32::from(period) % TABLES_PER_PERIOD == 0 && !period.is_of_a_change_log())
 }
 
 pub struct Aging<Key, Row, Owner> {
@@ -51,6 +55,6 @@ mod tests {
     fn a_period_ends_after_each_age_in_it_and_at_an_even_second() {
         let ends = [(0, 15_000), (13_999, 15_000), (14_000, 15_000), (2_000, 10), (5, Millis::MAX)]
             .map(|(age, length)| u32::from(period_around(age, length)));
-        assert_eq!(ends, [14, 14, 28, 4, u32::MAX - 1]);
+        assert_eq!(ends, [14, 14, 28, 4, LAST_PERIOD]);
     }
 }

@@ -354,6 +354,11 @@ impl Header {
         self.cold.life.deletion.map_or(first, |it| it.tenant)
     }
 
+    /// The same for a space that has been written, which has noted its first.
+    pub fn written_tenant(&self) -> Tenant {
+        self.tenant(Era::default())
+    }
+
     pub fn is_erasing(&self) -> bool {
         self.cold.life.deletion.is_some_and(|it| it.stage == Stage::Erasing)
     }

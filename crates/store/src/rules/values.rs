@@ -3,7 +3,7 @@
 use tidewell_model::load::Versioned;
 use tidewell_model::prefetch::prefetch;
 use tidewell_model::wave::{DerivedUpdate, DerivedValue};
-use tidewell_model::{DocId, Seq, mark};
+use tidewell_model::{DocId, Json, Seq, Text, mark};
 
 use crate::format::rows::{INDEXES, values_of};
 use crate::part;
@@ -13,9 +13,37 @@ use crate::rules::Edit;
 /// Other threads have made a build's rows, so they are fetched early.
 const ROWS_AHEAD: usize = 16;
 
+/// A write of a document, as a change feed tells of it.
+#[derive(Debug)]
+pub struct LoggedWrite {
+    pub seq: Seq,
+    pub id: DocId,
+    pub value: Option<Json>,
+    pub user: Option<Text>,
+}
+
 impl Edit<'_, part::Values> {
+    /// `None` deletes. `user` is asked only for a change feed.
+    pub(super) fn write_document(
+        &mut self,
+        id: &DocId,
+        value: &Option<Json>,
+        seq: Seq,
+        user: impl FnOnce() -> Option<Text>,
+    ) {
+        self.write_value(id, value.clone().map(Ok), seq);
+        if self.setting.is_logged {
+            self.gathered.logged_mut().push(LoggedWrite {
+                seq,
+                id: id.clone(),
+                value: value.clone(),
+                user: user(),
+            });
+        }
+    }
+
     /// Writes or deletes a document or a derived value.
-    pub(super) fn write_value(&mut self, id: &DocId, value: Option<DerivedValue>, version: Seq) {
+    fn write_value(&mut self, id: &DocId, value: Option<DerivedValue>, version: Seq) {
         self.followed().note_write(id, version);
         let doc = value.map(|value| Versioned { version, value });
         match &doc {

@@ -27,8 +27,11 @@ use tidewell_model::{Message, Millis, NodeId, Now, mark};
 pub(crate) use self::clients::involves_derived_values;
 pub(crate) use self::log_reads::key_of_cut;
 pub(crate) use self::near::NearSnapshot;
+pub(crate) use self::pages::id_in;
 pub use self::pins::Pins;
 pub use self::rehearsal::rehearse;
+pub(crate) use self::rows::space_after;
+use crate::change_log::take_stride;
 use crate::format::{Header, Reader, SpacePrefix};
 use crate::problem::{Problem, Result};
 use crate::rules::being_deleted;
@@ -81,7 +84,10 @@ pub fn serve(mut job: ReadJob, snapshot: &dyn View, now: Now) -> Served {
         Err(Problem::Refused(error)) => Err(error.into()),
         Err(problem) => {
             notes.note(&problem);
-            if let Some(to) = job.other_copies.pop() {
+            // A copy that lags would take a consumer for one of another history. So this one is replaced first.
+            if matches!((&problem, &job.request), (Problem::Disk(_), Request::Changes(..))) {
+                Err(Refusal::Unsure)
+            } else if let Some(to) = job.other_copies.pop() {
                 if let Request::Load(batch) = &mut job.request {
                     // Only the first load has failed here, so only it may be judged by the others.
                     batch.loads.truncate(1);
@@ -89,8 +95,9 @@ pub fn serve(mut job: ReadJob, snapshot: &dyn View, now: Now) -> Served {
                 mark!("a read is passed to another copy");
                 let message = Message::Reread(Box::new(job));
                 return Served { to, message, delay: 0, read_error: notes.read_error };
+            } else {
+                Err(problem.into_error().into())
             }
-            Err(problem.into_error().into())
         }
     };
     let message = Message::Reply { id: job.id, result };
@@ -99,6 +106,9 @@ pub fn serve(mut job: ReadJob, snapshot: &dyn View, now: Now) -> Served {
 
 /// `None` if this snapshot cannot answer, but a later one may.
 fn answer(job: &ReadJob, view: &dyn View, now: Now, notes: &mut Notes) -> Result<Option<Response>> {
+    if let Request::Changes(ask, Some((shard, era))) = &job.request {
+        return take_stride(view, ask, *shard, *era).map(|stride| Some(Response::Changes(Box::new(stride))));
+    }
     let rows = Reader { view, space: &job.space, prefix: &SpacePrefix::of(&job.space) };
     let snapshot = Snapshot {
         rows,

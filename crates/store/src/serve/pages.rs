@@ -15,7 +15,7 @@ use crate::problem::Result;
 /// For a page, or a reply of several.
 pub(super) const PAGE_BYTES: usize = 2 << 20;
 
-pub(super) fn id_in(key: &[u8]) -> Option<DocId> {
+pub(crate) fn id_in(key: &[u8]) -> Option<DocId> {
     let text = str::from_utf8(key).ok()?;
     if text.starts_with(INDEX_ROWS) { Some(DocId::index_row(text)) } else { DocId::new(text).ok() }
 }

@@ -35,7 +35,7 @@ pub(super) fn page(view: &dyn View, cursor: &Cursor) -> Result<RowPage> {
     Ok(page)
 }
 
-fn space_after(view: &dyn View, range: HashRange, last: Option<&Name>) -> Result<Option<Name>> {
+pub(crate) fn space_after(view: &dyn View, range: HashRange, last: Option<&Name>) -> Result<Option<Name>> {
     let start =
         last.map_or(range.first.to_be_bytes().into(), |it| successor(SpacePrefix::of(it).bytes().to_vec()));
     let end = range.last.checked_add(1).map(u64::to_be_bytes);

@@ -45,7 +45,7 @@ use self::overview::Overview;
 use self::quota::Quota;
 use self::screening::Screening;
 pub use self::spaces::Heirloom;
-use self::spaces::{Slice, Spaces, read_slice};
+use self::spaces::{Recorder, Slice, Spaces, read_slice};
 pub use self::standing::{AgeClock, CannotLead};
 use self::standing::{Standing, saved_beginnings, saved_settings, saved_shard_row};
 use self::unreadable::Unreadable;
@@ -69,6 +69,7 @@ pub struct Shard {
     leases: Leases,
     waiters: Waiters,
     channels: Channels,
+    recorder: Recorder,
     drain: Drain,
     outbound: Outbound,
     waiting: WaitingWrites,
@@ -121,6 +122,7 @@ impl Shard {
                 now.mono,
                 now.wall,
             )),
+            recorder: Recorder::default(),
             drain: Drain::default(),
             outbound: Outbound::default(),
             waiting: WaitingWrites::default(),

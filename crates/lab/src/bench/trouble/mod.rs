@@ -1,5 +1,6 @@
 //! What faults, overload and runaway programs cost a workload.
 
+mod change_feed;
 mod hosts;
 mod outage;
 mod overload;
@@ -66,6 +67,8 @@ pub enum Fault {
     Secret,
     /// Adds a store and removes another, so that shards split and move
     Move,
+    /// Adds a change feed of all spaces, whose consumer keeps up and then is away for a stage
+    Feed,
 }
 
 impl Fault {
@@ -96,6 +99,7 @@ impl Fault {
             Self::Rolling => vec![Operation::RollingRestart.measure(run, plan, cluster?).await?],
             Self::Secret => vec![Operation::NewSecret.measure(run, plan, cluster?).await?],
             Self::Move => vec![Operation::Replacement.measure(run, plan, cluster?).await?],
+            Self::Feed => change_feed::measure(run, plan).await?,
             Self::Loads => vec![waiters::measure(run, plan, scale).await?],
         })
     }

@@ -46,7 +46,8 @@ impl Injector {
 
     /// Just before the retention has passed, every key and outcome must be there. After it, none may be left.
     pub async fn demand_expiry(&mut self) -> Result<()> {
-        let rows = self.rows_that_expire();
+        let mut rows = self.rows_that_expire();
+        rows.retain(|(table, _)| table.period().is_none_or(|it| !it.is_of_a_change_log()));
         // The run has taken time too, and on clocks that may be fast.
         self.skip(self.age_left.saturating_sub(2 * (self.world.elapsed() + TIME_TO_EXPIRE)));
         self.pass(TIME_TO_EXPIRE).await;

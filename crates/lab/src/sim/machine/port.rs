@@ -36,6 +36,7 @@ pub struct Port {
     gauge: Mutex<(Millis, Millis, f32)>,
     pub time: Mutex<Comparison>,
     pub names: Mutex<HashMap<NodeId, Name>>,
+    pub settings: Mutex<Arc<tidewell_model::settings::Settings>>,
     pub questions: Mutex<Vec<(Question, Asker)>>,
 }
 
@@ -55,8 +56,20 @@ impl Port {
         let drift = world.knobs.max_drift_percent;
         let pace_percent = world.rng().random_range(100 - drift..=100 + drift);
         let (world, hardware) = (world.clone(), hardware.clone());
-        let (gauge, names, questions) = Default::default();
-        Arc::new(Self { world, hardware, me, boot, started, pace_percent, gauge, time, names, questions })
+        let (gauge, names, settings, questions) = Default::default();
+        Arc::new(Self {
+            world,
+            hardware,
+            me,
+            boot,
+            started,
+            pace_percent,
+            gauge,
+            time,
+            names,
+            settings,
+            questions,
+        })
     }
 
     fn awake(&self) -> Millis {
@@ -122,6 +135,10 @@ impl Backend for Port {
     fn now(&self) -> Now {
         let mono = (self.awake() - self.started) * self.pace_percent / 100 + self.conditions().aged;
         Now { mono, ..self.reading().judged_by(self.time.lock().verdict()) }
+    }
+
+    fn settings(&self) -> Arc<tidewell_model::settings::Settings> {
+        self.settings.lock().clone()
     }
 
     fn name_of(&self, node: NodeId) -> Option<Name> {

@@ -229,6 +229,7 @@ impl Process {
                 self.gateway.on_map(&change);
                 self.compare_clocks(|time, _| time.on_map(&change));
                 self.duty.on_map(&change);
+                change.settings.into_iter().for_each(|settings| *self.port.settings.lock() = settings);
                 self.port.names.lock().extend(change.nodes.into_iter().map(|info| (info.id(), info.name)));
             }
             MemberAction::Answer { number, answer } => {

@@ -91,6 +91,8 @@ pub struct Knobs {
     pub refuses_connections: bool,
     /// Stores join and copies move before snapshots are taken, and in the history that a restore loses.
     pub reshapes_around_restores: bool,
+    /// By a change feed of all spaces, if the run has one and its consumers.
+    pub changes_kept: Option<Duration>,
 }
 
 impl Knobs {
@@ -100,6 +102,7 @@ impl Knobs {
             stores: one_of(rng, [3, 3, 3, 4, 5]),
             stores_execute,
             executors: one_of(rng, if stores_execute { [0, 0, 0, 1] } else { [1, 2, 2, 3] }),
+            changes_kept: None,
             spaces: one_of(rng, [1, 2, 4, 6]),
             rate: one_of(rng, [5, 20, 20, 50]),
             length: one_of(rng, [5_000, 10_000, 20_000]),

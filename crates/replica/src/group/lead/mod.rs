@@ -287,7 +287,7 @@ impl<T> Group<T> {
         }
         for part in parts {
             let gathered: usize = self.led().handed_in.iter().map(|part| part.rows.len()).sum();
-            if gathered > 0 && gathered + part.rows.len() > FULL_ENTRY_BYTES {
+            if !part.is_tied && gathered > 0 && gathered + part.rows.len() > FULL_ENTRY_BYTES {
                 self.propose_writes(context, true);
             }
             let led = self.led();

@@ -53,7 +53,7 @@ impl Edit<'_, part::Commits> {
         let only_deletes = writes.iter().all(|(_, value)| value.is_none());
         self.triggers().check_backlogs_of(&mut firings, only_deletes, (&user, key.as_ref()))?;
         for (id, value) in &writes {
-            self.values().write_value(id, value.clone().map(Ok), seq);
+            self.values().write_document(id, value, seq, || Some(user.clone()));
         }
         firings.attribute(|_| Some(Cause::NONE.by(Some(user.clone()))));
         self.changes().record_change(

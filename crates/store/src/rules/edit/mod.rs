@@ -66,6 +66,8 @@ pub struct Setting<'a> {
     pub keyring: &'a Keyring,
     pub executors: &'a Executors,
     pub is_watched: bool,
+    /// A change feed covers the space.
+    pub is_logged: bool,
     /// A restore, or a commit that skips triggers, waits for its followed values to catch up.
     pub skipping_is_next: bool,
     /// [`crate::Config::own_sends`].
@@ -151,6 +153,8 @@ pub struct Gathered {
     pub finished: Vec<EventStatus>,
     /// The documents and derived values that it wrote, if the space is watched.
     pub values: Vec<(DocId, Option<Versioned>)>,
+    /// The documents that it wrote, if a change feed covers the space.
+    pub logged: Vec<super::LoggedWrite>,
     /// Sends the holder a feed even if the seq has not risen.
     pub repeat_feed: bool,
     pub nudge: bool,
@@ -185,6 +189,7 @@ impl Gathered {
             items,
             finished,
             values,
+            logged,
             repeat_feed,
             nudge,
             applicant,
@@ -208,6 +213,7 @@ impl Gathered {
         empty(items);
         empty(finished);
         empty(values);
+        empty(logged);
     }
 }
 

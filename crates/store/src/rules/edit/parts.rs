@@ -113,6 +113,7 @@ parts! {
         header index_errors_mut: u64 = cold.trouble.index_errors;
         header listed_failures_mut: u64 = cold.trouble.listed_failures;
         gathered values_mut: Vec<(DocId, Option<Versioned>)> = values;
+        gathered logged_mut: Vec<crate::rules::LoggedWrite> = logged;
     }
     Outcomes {
         calls expiry, failures, followed, outbox;

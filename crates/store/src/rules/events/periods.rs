@@ -42,7 +42,7 @@ impl CachedPeriods {
 }
 
 /// The growth in age by which `span` has surely passed.
-pub(super) fn surely(span: Millis) -> Millis {
+pub fn surely(span: Millis) -> Millis {
     span.saturating_add(span / MARGIN_PARTS)
 }
 

@@ -12,7 +12,7 @@ use tidewell_model::event::{Event, EventId, Source};
 use tidewell_model::feed::FeedItem;
 use tidewell_model::outbox::{Effect, Parcel};
 use tidewell_model::trace::Author;
-use tidewell_model::wave::{Handled, ReadSet, Verdict, Wave, WaveFate};
+use tidewell_model::wave::{Handled, ReadSet, Verdict, Wave, WaveFate, Write};
 use tidewell_model::{Name, Seq, mark};
 
 use super::queue::Events;
@@ -106,21 +106,19 @@ impl Edit<'_, part::Waves> {
 
     fn commit_wave(&mut self, wave: &Wave, events: Events, mut firings: Firings) -> Result<()> {
         let has_one_user = LazyCell::new(|| events.windows(2).all(|pair| pair[0].user() == pair[1].user()));
+        let is_of_one_user = |write: &Write| write.is_known_to_have_one_user() || *has_one_user;
         firings.attribute(|at| {
             let write = &wave.writes[at];
             let cause = events.get(write.last_run())?.as_cause();
-            Some(if write.is_known_to_have_one_user() || *has_one_user {
-                cause
-            } else {
-                cause.without_user()
-            })
+            Some(if is_of_one_user(write) { cause } else { cause.without_user() })
         });
         let barrier = self.barrier_of(wave);
         let seq = self.record_fate(wave, Verdict::Committed);
         self.followed().start_or_stop_notes(wave)?;
         self.runs.effort = wave.effort;
         for write in &wave.writes {
-            self.values().write_value(&write.id, write.value.clone().map(Ok), seq);
+            let user = || events.get(write.last_run())?.user().filter(|_| is_of_one_user(write)).cloned();
+            self.values().write_document(&write.id, &write.value, seq, user);
         }
         self.values().update_all_derived(&wave.derived, seq)?;
         self.followed().advance_derived_values(wave, barrier)?;

@@ -161,6 +161,9 @@ impl Shard {
                 let since = header.cold.life.deletion.map_or(0, |it| it.seq);
                 Ok(Some(Response::Tenancy { tenant, since }))
             }
+            Request::Changes(..) => {
+                Err(Problem::refused(ErrorCode::BadRequest, "changes are asked of a whole shard"))
+            }
             Request::Status => self.status(call),
             Request::InjectFault(InjectedFault::Load { prefix, mode }) => {
                 self.run(call, |edit| edit.commits().inject_fault(prefix, mode).map(|()| Response::Done))

@@ -117,6 +117,7 @@ impl Shard {
             keyring: &self.config.keyring,
             executors: context.executors,
             is_watched: self.channels.is_watched(space),
+            is_logged: self.recorder.covers(space),
             skipping_is_next: self.life.restores().waiting_to_close(space, now.mono).is_some()
                 || self.waiting.skipping_is_next(space),
             own_sends: self.config.own_sends,
@@ -188,6 +189,7 @@ impl Shard {
             context.txn.allow_cut();
         }
         writes.apply(context.txn);
+        let bytes = bytes + self.recorder.record(context.txn, space, (&before, header), &gathered.logged);
 
         let committed = resident.horizon.advance(context.layers, header.seq);
         let has_news = header.seq > before.seq || header.epoch != before.epoch || gathered.repeat_feed;

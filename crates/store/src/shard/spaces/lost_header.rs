@@ -41,6 +41,7 @@ impl Shard {
         context.txn.put(Table::Spaces, prefix.bytes(), &encode(hot));
         let key = prefix.key(DELETION_KEYS.tag, &NO_KEY);
         context.txn.put(DELETION_KEYS.table, &key, &encode(&NextTenant(header.seq)));
+        self.recorder.record(context.txn, space, (&Header::default(), &header), &[]);
         self.spaces.intake.inherited.remove(space);
         self.take_in(space, &header, context.now.mono);
         self.channels.close_those_watching(space);

@@ -3,6 +3,7 @@
 //! `editing` runs a rule on a space of `residents`, and passes on all that follows from it. `open_edits` has what is put
 //! off until the end of a round.
 
+mod change_records;
 mod editing;
 mod feeds;
 mod heirloom;
@@ -14,6 +15,7 @@ mod residents;
 use tidewell_model::Name;
 use tidewell_model::storage::{HashRange, View};
 
+pub(super) use self::change_records::Recorder;
 pub use self::heirloom::Heirloom;
 use self::intake::Intake;
 pub(super) use self::intake::{Slice, read_slice};

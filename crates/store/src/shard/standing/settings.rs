@@ -50,6 +50,7 @@ impl Shard {
 
     /// Also as the shard opens. Each concern decodes its topic here.
     pub(in crate::shard) fn on_new_settings(&mut self) {
+        self.recorder = crate::shard::Recorder::new(&self.settings);
         tracing::debug!(first = self.range.first, revision = self.settings.revision, "a shard has settings");
     }
 

@@ -1,0 +1,72 @@
+//! A shard's change log: the [records](tidewell_model::change_feed::records) of all spaces that a change feed covers.
+//!
+//! A lane puts each commit's record into an annex of its writes. The `scribe` makes each annex the next row of the log, in
+//! the same entry. So rows are numbered without gaps, in the order in which they commit. They lie at the shard's first
+//! hash: the lower half of a split goes on with the log, and the upper begins its own.
+
+mod scribe;
+mod state;
+mod stride;
+
+use serde::{Deserialize, Serialize};
+use tidewell_model::change_feed::Terms;
+use tidewell_model::storage::{Period, Table, View};
+use tidewell_model::{Leadership, Millis, SpaceHash};
+
+pub use self::scribe::Scribe;
+pub(crate) use self::stride::take_stride;
+use crate::format::{Row, check_format, decode};
+use crate::problem::Result;
+
+/// It is written with each row.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    terms: Terms,
+    last_row: u64,
+    author: Leadership,
+    /// For how long the log has had a leader.
+    age: Millis,
+    /// How many segments it has begun.
+    begun: u32,
+    /// Oldest first.
+    segments: Vec<Segment>,
+}
+
+impl Row for Head {}
+
+/// Consecutive rows in a table of their own, which is dropped whole.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Segment {
+    table: Period,
+    first_row: u64,
+    bytes: u64,
+    /// The log's age at its first row, and at its last.
+    ages: (Millis, Millis),
+}
+
+/// What a row has before its records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Preamble {
+    /// Of the row before.
+    previous_author: Leadership,
+    author: Leadership,
+    /// The shard's last hash. All beyond it had gone to other logs.
+    last_hash: SpaceHash,
+}
+
+/// Under the empty name, behind the rows that each lane has.
+fn head_key(log: SpaceHash) -> Vec<u8> {
+    [&log.to_be_bytes()[..], &[0], &[u8::MAX; 6], b"changes"].concat()
+}
+
+fn row_key(log: SpaceHash, row: u64) -> Vec<u8> {
+    [&log.to_be_bytes()[..], b"\0L", &row.to_be_bytes()].concat()
+}
+
+impl Head {
+    /// A malformed one counts as none, which every position but the very first then shows to be another history.
+    fn read(view: &dyn View, log: SpaceHash) -> Result<Option<Self>> {
+        let Some(row) = view.get(Table::Data, &head_key(log))? else { return Ok(None) };
+        check_format(&row).map(|()| decode(&row))
+    }
+}

@@ -1,0 +1,134 @@
+//! The one writer of a shard's change log, for as long as a node serves the shard without a break.
+
+use tidewell_model::change_feed::Terms;
+use tidewell_model::storage::{HashRange, Period, ReadError, Table, Txn, View};
+use tidewell_model::version::SIXTH;
+use tidewell_model::{Leadership, Millis, mark};
+
+use super::{Head, Preamble, Segment, head_key, row_key};
+use crate::format::encode_at;
+use crate::rules::surely;
+
+/// A log has about so many segments, and so keeps an eighth more than it must.
+const SEGMENTS: u64 = 8;
+const SHORTEST_SEGMENT: Millis = 2_000;
+/// However little room there is, a consumer that keeps up has this long to read a row.
+const LEAST_KEPT: Millis = 10_000;
+/// An idle log's age is saved this often.
+const LONGEST_UNSAVED: Millis = 600_000;
+
+#[derive(Debug)]
+pub struct Scribe {
+    range: HashRange,
+    leadership: Leadership,
+    head: Head,
+    /// Those that it has heard of. The head has the ones that it was last written with.
+    terms: Terms,
+    /// The monotonic time at which the head's age held.
+    aged_at: Millis,
+    most_bytes: u64,
+}
+
+impl Scribe {
+    /// `view` must hold every entry of earlier terms. Writers cannot wait for a head that is unreadable, so then it begins
+    /// another log, and consumers begin again.
+    pub fn open(
+        view: &dyn View,
+        range: HashRange,
+        leadership: Leadership,
+        now: Millis,
+    ) -> (Self, Option<ReadError>) {
+        let (head, error) = match Head::read(view, range.first) {
+            Ok(head) => (head.unwrap_or_default(), None),
+            Err(problem) => (Head::default(), Some(ReadError(problem.into_error().message))),
+        };
+        (Self { range, leadership, terms: head.terms, head, aged_at: now, most_bytes: u64::MAX }, error)
+    }
+
+    /// Before any records that were made under them.
+    pub fn hear(&mut self, terms: Terms) {
+        self.terms = self.terms.or_later(terms);
+    }
+
+    /// Whether the shard has a log, or is to have one.
+    pub fn is_needed(&self) -> bool {
+        self.terms.keep.or(self.head.terms.keep).is_some()
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.head.segments.iter().map(|it| it.bytes).sum()
+    }
+
+    fn age(&self, now: Millis) -> Millis {
+        self.head.age + now.saturating_sub(self.aged_at)
+    }
+
+    /// What it writes must commit together with the changes that the records tell of.
+    pub fn append(&mut self, txn: &mut dyn Txn, records: &[u8], now: Millis) {
+        let Some(keep) = self.terms.keep else { return };
+        let (age, head) = (self.age(now), &mut self.head);
+        let has_room = |it: &Segment| {
+            let span = age - it.ages.0;
+            span < SHORTEST_SEGMENT || span < keep / SEGMENTS && it.bytes < self.most_bytes / SEGMENTS
+        };
+        head.last_row += 1;
+        if !head.segments.last().is_some_and(has_room) {
+            let table = Period::of_change_log(head.begun);
+            head.segments.push(Segment { table, first_row: head.last_row, bytes: 0, ages: (age, age) });
+            head.begun = head.begun.wrapping_add(1);
+        }
+        let (previous_author, author) =
+            (std::mem::replace(&mut head.author, self.leadership), self.leadership);
+        let mut row = Vec::with_capacity(size_of::<Preamble>() + records.len());
+        encode_at(SIXTH, &mut row, &Preamble { previous_author, author, last_hash: self.range.last });
+        row.extend_from_slice(records);
+        let (key, segment) =
+            (row_key(self.range.first, head.last_row), head.segments.last_mut().expect("it has one"));
+        (segment.bytes, segment.ages.1) = (segment.bytes + (key.len() + row.len()) as u64, age);
+        txn.insert(Table::Period(segment.table), &key, &row);
+        self.save_head(txn, now);
+    }
+
+    /// Now and then. Drops what is too old, and the oldest rows of a log that has more than `most_bytes`.
+    pub fn tend(&mut self, txn: &mut dyn Txn, most_bytes: u64, now: Millis) {
+        self.most_bytes = most_bytes;
+        let Some(keep) = self.terms.keep else { return self.erase(txn) };
+        if self.head.last_row == 0 {
+            // Its author then tells this history from any other, also while nothing changes.
+            return self.append(txn, &[], now);
+        }
+        let (age, count) = (self.age(now), self.head.segments.len());
+        while let Some(&oldest) = self.head.segments.first() {
+            let unwritten_for = age - oldest.ages.1;
+            let lacks_room = self.bytes() > most_bytes && unwritten_for >= LEAST_KEPT;
+            if unwritten_for < surely(keep) && !lacks_room {
+                break;
+            }
+            mark!("a change log drops a segment");
+            self.drop_rows(txn, oldest);
+            self.head.segments.remove(0);
+        }
+        let is_unsaved = count > 0 && now >= self.aged_at + LONGEST_UNSAVED;
+        if self.head.segments.len() < count || self.terms.keep != self.head.terms.keep || is_unsaved {
+            self.save_head(txn, now);
+        }
+    }
+
+    fn erase(&mut self, txn: &mut dyn Txn) {
+        if self.head.terms.keep.is_some() {
+            std::mem::take(&mut self.head).segments.into_iter().for_each(|it| self.drop_rows(txn, it));
+            txn.delete(Table::Data, &head_key(self.range.first));
+        }
+    }
+
+    fn drop_rows(&self, txn: &mut dyn Txn, segment: Segment) {
+        txn.expire(segment.table, self.range);
+    }
+
+    fn save_head(&mut self, txn: &mut dyn Txn, now: Millis) {
+        (self.head.age, self.head.terms, self.aged_at) = (self.age(now), self.terms, now);
+        let mut row = Vec::new();
+        encode_at(SIXTH, &mut row, &self.head);
+        txn.put(Table::Data, &head_key(self.range.first), &row);
+    }
+}

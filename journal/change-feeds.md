@@ -1,0 +1,49 @@
+# Change feeds
+
+Nobody could keep a warehouse in step. A watch has no cursor, requests arrive in any order, and an outbox that a trial user wrote with triggers silently kept 30 wrong rows after a restore.
+The aims were every commit in its space's order, a small cursor that outlasts splits, at most a second of lag for a tenth more CPU, and nothing paid without a feed.
+Options marked *reasoned* were not built.
+
+## Where the changes come from
+
+| Option | Verdict |
+|---|---|
+| The shards' Raft logs, as for a [continuous backup](continuous-backup.md) (*reasoned*) | Free for writers, and the first plan. But an entry has only the last write of each key in its tick, and no user. So commits would be merged and torn. A log also lasts for some flushes and not for days, and a new copy has none. |
+| Ids and seqs only, with values read later (*reasoned*) | Loses every value but the last, and the backup's estimate for such reads was 13 to 15% of the CPU. |
+| A row for each commit, under its space (*reasoned*) | Splits need nothing. But the cursor needs a seq for each of 9,000 spaces, or else a second index by time, and the rows are inserted, read and deleted at random. |
+| A log for each lane (*reasoned*) | The number of lanes changes with the leader, so a cursor needs each shard's sessions and lanes. A counter that lanes share has gaps that may or may not close. |
+| **One log for each shard, numbered by the Raft thread** | Chosen. |
+
+What is shared with backups is the walk over a shard's spaces, the compressor, and the idea that a random value proves a history.
+
+A lane encodes each commit as a record, and puts it into the **annex** of the part of its layer that has the writes. The Raft thread is the first place where all lanes' parts have an order. It makes each annex one row, and ties that to its part, so both are in one entry.
+So a busy shard gets one row for each lane and tick, and no row for each commit. Each document is compressed alone, since [a shared context leaks](bugs/compression-leaked-across-spaces.md), and the packer leaves those rows as they are.
+
+Rows lie in tables like those of [keys' periods](keys-by-age.md), one for each segment, so dropping one unlinks files and reads nothing. Copies, scrubs and wipes needed no change.
+All feeds share the log, and the reader filters by prefix. A log for each feed would let their times differ, but two feeds would then cost twice, and one commit could grow to 64 times its size.
+
+## A cursor
+
+It has a **track** for each log: a range of hashes, a row's number, and the leadership that wrote that row.
+
+| Danger | Rule |
+|---|---|
+| A shard splits. | Rows lie at the shard's first hash, so the lower half goes on with the log. Each row says where its shard ended. A track that reaches further hands the rest to the start of the log that begins there, which does the same in turn. Nothing is written for a split. |
+| The state is too large for one page, and no snapshot may be kept for days. | A call reads the log to its end, and then some state from the same snapshot. Changes are passed on only for what has been given. So the consumer's copy is always exactly the state at its position, of the ids that it has. Vitess copies tables in this way. |
+| A restore writes gigabytes. | Its commits are not logged. Its end is, and makes the reader put that space back among those to be given. A track has at most eight such stretches, and joins the nearest beyond that. |
+| The rows have been dropped. | The whole range is given again, each space with a reset. Headers outlast deletions, so deleted spaces get theirs too. |
+| The shard has lost commits, and numbers others alike. | Each row names the author of the one before. A log gets an empty first row at once, so an idle shard has an author too. Where no row is left to ask, the era must be the same. |
+| Then the consumer may have spaces of which the cluster knows nothing. | A reset without a space. An error would be safer for a careless consumer, but needs a person. So each space that exists gets its own reset as well. |
+| A lane has yet to hear of the feed. | Before a first cursor is made, every lane must have committed the [settings](settings.md). |
+| A copy that lags takes a cursor for one of another history. | Only the leader answers, after it has confirmed that it leads. That also makes `more: false` a promise. |
+| The log fills the disk, and writers are refused. | A quarter of the disk is its bound. A store also warns its leaders well before it is nearly full, and they drop all but 10 s. |
+| The planner splits a shard for its size, and the log stays in the lower half. | The size that it is told leaves the log out. |
+
+A waiting consumer polls the shards, 5 ms apart for each and at most 300. To park its calls at the leaders (*reasoned*) would leave one at each shard that did not answer first.
+
+## What checks it
+
+The checker's replay knows what each commit wrote. Consumers with pages from one byte to 4 MiB record what they are told, and each commit must be exactly the next, for the ids that they have had.
+The first 36 seeds found one bug: while the control group waited for a store, a first page got a final 409 in place of a 503.
+
+In 40 seeds without scripted restores, five had a reset of everything though no store was restored. In each, an era had begun between a split and the consumer's reading of it. That is needless and safe.

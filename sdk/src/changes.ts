@@ -1,0 +1,99 @@
+// Change feeds.
+import { UnavailableError } from "./errors.js";
+import { checkedName } from "./names.js";
+import type { CallOptions, Transport } from "./transport.js";
+
+export interface Feed {
+  name: string;
+  /** Of the spaces' names. Empty for all. */
+  prefix: string;
+  /** How far a consumer may fall behind before it gets the state again. */
+  keepMs: number;
+}
+
+/** A write or a deletion. Those of one commit are adjacent, in one page, and have the same `space` and `seq`. */
+export interface DocumentChange<Value = unknown> {
+  reset?: undefined;
+  space: string;
+  tenant: number;
+  seq: number;
+  id: string;
+  /** `null` if it is `deleted`. */
+  value: Value | null;
+  deleted: boolean;
+  /** Who wrote it, or posted the event that led to it. `null` if that was nobody, or several. */
+  user: string | null;
+  /** No write, but what the document held at `seq`. */
+  state?: true;
+}
+
+/** Forget all documents of the space. Those that it has now follow. */
+export interface SpaceReset {
+  reset: true;
+  space: string;
+  tenant: number;
+  seq: number;
+}
+
+/** Forget all that this cursor has given. The cluster may have lost spaces that it cannot name. */
+export interface FeedReset {
+  reset: true;
+  space?: undefined;
+}
+
+export type Change<Value = unknown> = DocumentChange<Value> | SpaceReset | FeedReset;
+
+export interface ChangePage<Value = unknown> {
+  changes: Change<Value>[];
+  /** Store it together with the changes, and give it as `after` to go on. */
+  next: string;
+  /** `false` if all that was committed before the page was asked for has now been given. */
+  more: boolean;
+}
+
+export interface ChangesOptions extends CallOptions {
+  /** The `next` of a page. Without it, the present state comes first, and `now` leaves that out. */
+  after?: string | null;
+  /** Only this share of the spaces, as in `2/4` for the second of four consumers. */
+  part?: `${number}/${number}`;
+  /** A page ends soon after this size. The default and the most is 4 MiB. */
+  bytes?: number;
+  /** Waits for new changes, through any outage, until `signal` aborts. Otherwise it ends once it is up to date. */
+  follow?: boolean;
+  /** Hears why an attempt to follow has failed, before the next is made. */
+  onOutage?: (error: UnavailableError) => void;
+}
+
+const WAIT_MS = 10_000;
+
+export const feedAt = (name: string): string => `/v1/feeds/${checkedName(name)}`;
+
+export async function* pagesOf<Value>(
+  transport: Transport,
+  name: string,
+  options: ChangesOptions,
+): AsyncGenerator<ChangePage<Value>> {
+  const { part = "", follow = false, signal, timeoutMs = transport.timeoutMs } = options;
+  let [after, waitMs] = [options.after ?? "", 0];
+  for (;;) {
+    const query = new URLSearchParams({
+      after,
+      part,
+      bytes: `${options.bytes ?? ""}`,
+      wait: `${waitMs / 1000}`,
+    });
+    const request = { path: `${feedAt(name)}/changes?${query}`, gives: "changes", waitMs };
+    let page: ChangePage<Value>;
+    try {
+      page = await transport.request(request, transport.terms({ timeoutMs: timeoutMs + waitMs, signal }));
+    } catch (error) {
+      if (follow && signal?.aborted) return;
+      if (!follow || !(error instanceof UnavailableError)) throw error;
+      options.onOutage?.(error);
+      continue;
+    }
+    yield page;
+    if (!follow && !page.more) return;
+    [after, waitMs] = [page.next, follow ? WAIT_MS : 0];
+  }
+}

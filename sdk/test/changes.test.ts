@@ -1,0 +1,56 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Admin, type ChangesOptions, signToken } from "tidewell/server";
+import { Cluster, PATIENCE_MS } from "./support.js";
+
+test("a server adds a feed, reads its state, follows it from a cursor, and removes it", async (t) => {
+  const cluster = await Cluster.start(1, 1);
+  t.after(() => cluster.stop());
+  const access = { url: cluster.nodes.map((it) => it.url), timeoutMs: PATIENCE_MS };
+  const [admin, acme] = [new Admin({ ...access, token: cluster.token }), cluster.client("t-acme")];
+  await acme.put("a", 2n ** 64n + 1n);
+  const feed = await admin.addFeed("search", { prefix: "t-" });
+  assert.deepEqual(await admin.feeds(), [{ name: "search", prefix: "t-", keepMs: 86_400_000 }]);
+  assert.deepEqual(await admin.addFeed("search", { prefix: "t-", keepMs: 9000 }), { ...feed, keepMs: 9000 });
+
+  const signingKey = await cluster.command("token", "--signing-key");
+  const consumer = new Admin({
+    ...access,
+    token: () => signToken({ signingKey, user: "indexer", can: ["feed:search"] }),
+  });
+  await assert.rejects(consumer.feeds(), { status: 403 });
+  async function read(options: ChangesOptions) {
+    const found = { values: [] as unknown[], after: "" };
+    for await (const { changes, next } of consumer.changes("search", options)) {
+      found.values.push(...changes.map((it) => !it.reset && it.value));
+      found.after = next;
+    }
+    return found;
+  }
+  const [state, now] = [await read({}), await read({ after: "now" })];
+  assert.deepEqual([state.values, now.values], [[2n ** 64n + 1n], []]);
+
+  const [leaving, seen] = [new AbortController(), [] as unknown[]];
+  await acme.put("a", 1);
+  for await (const page of consumer.changes<number>("search", {
+    ...state,
+    follow: true,
+    signal: leaving.signal,
+  })) {
+    for (const change of page.changes) {
+      seen.push(!change.reset && change.value);
+      if (seen.length < 3) await acme.put("a", seen.length + 1);
+      else setTimeout(() => leaving.abort(), 200);
+    }
+  }
+  assert.deepEqual(
+    [seen, (await read(now)).values],
+    [
+      [1, 2, 3],
+      [1, 2, 3],
+    ],
+  );
+
+  await admin.removeFeed("search");
+  await assert.rejects(read({ follow: true }), { status: 404 });
+});
