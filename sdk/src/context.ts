@@ -78,7 +78,7 @@ export interface HandlerContext<Config = Untyped> extends Context<Config> {
    * an earlier tenant is written with its present one, as in `acme@7/inbox/add`.
    */
   send(address: string, payload?: unknown, options?: SendOptions): void;
-  /** Drops this program's delayed send with that key. */
+  /** Drops this program's delayed send with that key, and cancels its request with that key. */
   cancel(key: string): void;
   /** Ends the run as a refusal: the poster or `replyTo` gets the error `rejected`. With neither, it is listed. */
   reject(code: string, data?: unknown): never;
@@ -150,7 +150,26 @@ export interface RequestOptions extends ReplyOptions {
   timeoutMs?: number;
   /** Signs each attempt as Standard Webhooks says. The secret is Base64, with or without `whsec_` in front. */
   sign?: Secret;
+  /** Names the request, so that it can be cancelled, or replaced by another with the same key. */
+  key?: string;
+  /** When to give it up, in place of after an hour. Whichever bound comes first counts. */
+  retry?: RetryOptions;
+  /** Each attempt waits until the space's attempts under that name leave room for it. */
+  limit?: LimitOptions;
+  /** The stream of this program that gets a successful answer's body as `HttpPart`s. It needs `replyTo`. */
+  streamTo?: string;
 }
+
+export interface RetryOptions {
+  /** The most attempts, the first included. */
+  attempts?: number;
+  /** No attempt begins later than this after the first. At most a week. */
+  forMs?: number;
+}
+
+/** `perSecond` may be a fraction, down to one a minute. */
+export type LimitOptions =
+  { name: string; perSecond: number; atOnce?: number } | { name: string; perSecond?: number; atOnce: number };
 
 declare const secret: unique symbol;
 
@@ -169,7 +188,9 @@ export type HttpReply<ReplyContext = Untyped> =
       context: ReplyContext;
       status: number;
       headers: Record<string, string>;
-      /** The text. It is missing only if it is `withheld`, or if the type is a binary one and the bytes do not decode. */
+      /** How many were made, if the request has `key`, `retry`, `limit` or `streamTo`. */
+      attempts?: number;
+      /** The text. It is missing only if it was streamed or `withheld`, or is binary and does not decode. */
       body: Untyped;
       /** All the bytes, if they do not decode or their type is a binary one. */
       bodyBase64?: string;
@@ -177,7 +198,22 @@ export type HttpReply<ReplyContext = Untyped> =
       withheld?: true;
       error?: undefined;
     }
-  | { context: ReplyContext; error: EventError };
+  | {
+      context: ReplyContext;
+      error: EventError;
+      attempts: number;
+      /** If it is false, the server has surely had none of the attempts. */
+      mayHaveArrived: boolean;
+    };
+
+/** The payload that the `streamTo` stream of a `request` gets. The parts come in order, and before the reply. */
+export interface HttpPart<ReplyContext = Untyped> {
+  context: ReplyContext;
+  /** When it rises, the answer starts over: drop the text of earlier attempts. */
+  attempt: number;
+  /** It may end anywhere but within a character, so also within a line or an event. */
+  text: string;
+}
 
 export interface EventError {
   code:
@@ -189,7 +225,8 @@ export interface EventError {
     | "no_handler"
     | "undeliverable"
     | "forbidden"
-    | "paused";
+    | "paused"
+    | "cancelled";
   message: string;
   retryable: boolean;
   /** In the source's own line numbers. */

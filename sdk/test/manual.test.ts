@@ -146,6 +146,7 @@ for (const page of [
   "docs/backups.md",
   "docs/change-feeds.md",
   "docs/testing.md",
+  "docs/requests.md",
   "docs/schedules.md",
   "docs/traces.md",
   "docs/webhooks.md",

@@ -359,7 +359,12 @@ impl Node {
         let retention = self.options.retention.as_millis() as u64;
         let keyring = self.secrets.keyring();
         let config = tidewell_store::Config::new(self.info.id(), retention, self.memory().0 / 4, keyring);
-        Ok(tidewell_store::Config { space_bytes, trace_detail: self.traces.detail, ..config })
+        Ok(tidewell_store::Config {
+            space_bytes,
+            trace_detail: self.traces.detail,
+            has_fake_time: self.fakes.is_some(),
+            ..config
+        })
     }
 
     /// Clients must not take the files that the store and the links to other nodes need.

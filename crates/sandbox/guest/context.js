@@ -60,9 +60,15 @@ const REQUEST_OPTIONS = [
   "bodyBase64",
   "timeoutMs",
   "sign",
+  "key",
+  "retry",
+  "limit",
+  "streamTo",
   "replyTo",
   "context",
 ];
+const RETRY_OPTIONS = ["attempts", "forMs"];
+const LIMIT_OPTIONS = ["name", "perSecond", "atOnce"];
 /** The host bounds one call. More ids may still be few documents, since they can repeat. */
 const IDS_IN_A_CALL = 50_000;
 let event;
@@ -121,7 +127,12 @@ const ctx = {
       .filter((pair) => pair[1] !== undefined)
       .flatMap((pair) => [pair[0], Secret.pass(pair[1])]);
     const signer = sign instanceof Secret ? Secret.pass(sign) : sign == null ? undefined : "";
-    request(Secret.pass(url), method, passed, body, bodyBase64, timeoutMs, signer, replyTo, context);
+    const { attempts, forMs } = options(given.retry ?? {}, "`retry`", RETRY_OPTIONS);
+    const { name, perSecond, atOnce } = options(given.limit ?? {}, "`limit`", LIMIT_OPTIONS);
+    if (given.limit != null && name == null) throw new TypeError("`limit` needs a `name`");
+    const content = [Secret.pass(url), method, passed, body, bodyBase64, timeoutMs, signer];
+    const policy = [given.key, attempts, forMs, name, perSecond, atOnce, given.streamTo];
+    request(...content, ...policy, replyTo, context);
   },
   secret: (name) => new Secret(name),
 };

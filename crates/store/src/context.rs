@@ -10,7 +10,7 @@ use tidewell_model::wire::LaneId;
 use tidewell_model::{Message, Millis, Name, NodeId, Now, ShardId, limits};
 
 use crate::rules::MAX_WRITTEN_BYTES;
-use crate::{Admission, Executors, HttpJob, Keyring};
+use crate::{Admission, Executors, HttpOrder, Keyring};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
@@ -38,6 +38,8 @@ pub struct Config {
     pub headers_per_tick: usize,
     pub keyring: Keyring,
     pub trace_detail: Detail,
+    /// A test moves the wall clock, and this is the shard's only leader.
+    pub has_fake_time: bool,
 }
 
 impl Config {
@@ -56,6 +58,7 @@ impl Config {
             headers_per_tick: 512,
             keyring,
             trace_detail: Detail::None,
+            has_fake_time: false,
         }
     }
 }
@@ -100,7 +103,7 @@ pub enum Action {
     Send(NodeId, Message),
     /// To be passed to [`crate::serve`], with a snapshot taken no earlier than its release.
     Read(ReadJob),
-    Http(Box<HttpJob>),
+    Http(Box<HttpOrder>),
     /// The operator is to be told that a space has lost commits, and what shows it.
     ReportRollback(Name, String),
     /// The shard's group is to begin this era, unless it has got so far. Its route will show that.

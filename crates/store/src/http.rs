@@ -2,12 +2,105 @@
 
 use bytes::Bytes;
 use encoding_rs::Encoding;
+use tidewell_model::outbox::Limit;
 use tidewell_model::request::Secret;
-use tidewell_model::{Millis, Name, Seq, Text, UnixMs};
+use tidewell_model::storage::HashRange;
+use tidewell_model::{Millis, Name, Text};
 use url::Url;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// One attempt at a request. The node must answer each with an [`crate::HttpAnswer`], within a timeout
+use crate::format::rows::{PendingRequest, RequestKey};
+use crate::{Action, HttpAnswer, PartRedactor};
+
+/// What a shard asks of the node that makes its requests.
+#[derive(Debug, PartialEq, Eq)]
+pub enum HttpOrder {
+    Start(Box<HttpJob>),
+    /// The attempt's last part has committed.
+    GoOn(AttemptId),
+    /// The attempt is to be broken off. Its end is still reported.
+    Stop(AttemptId),
+    /// The same for all [tethered](HttpTicket::is_tethered) attempts of these spaces, whose leadership has ended.
+    StopTethered(HashRange),
+}
+
+impl From<HttpOrder> for Action {
+    fn from(order: HttpOrder) -> Self {
+        Self::Http(Box::new(order))
+    }
+}
+
+/// What that node tells the shard, in this order.
+#[derive(Debug)]
+pub enum HttpNews {
+    /// A [limited](HttpTicket::is_limited) attempt has been handed to its connection.
+    Left(AttemptId),
+    /// The next of a streamed answer, without secrets. Nothing more but a failure follows before [`HttpOrder::GoOn`].
+    Part(AttemptId, String),
+    Ended(HttpAnswer),
+}
+
+impl HttpNews {
+    pub fn space(&self) -> &Name {
+        match self {
+            Self::Left(attempt) | Self::Part(attempt, _) => &attempt.space,
+            Self::Ended(answer) => &answer.ticket.space,
+        }
+    }
+}
+
+impl From<HttpAnswer> for HttpNews {
+    fn from(answer: HttpAnswer) -> Self {
+        Self::Ended(answer)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct AttemptId {
+    pub space: Name,
+    pub(crate) key: RequestKey,
+    pub(crate) number: u32,
+}
+
+/// A limit's name in its space. Those of a confined program are its own, so that it can use up no other's.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct LimitName(Option<Name>, Text);
+
+/// What a leader keeps in memory of a request that is due.
+#[derive(Clone, Debug)]
+pub struct Due {
+    pub(crate) key: RequestKey,
+    pub(crate) host: Host,
+    pub(crate) limit: Option<Box<(LimitName, Limit)>>,
+    pub(crate) is_streamed: bool,
+}
+
+impl Due {
+    /// `pending` is `None` if it cannot be read.
+    pub(crate) fn new(key: RequestKey, host: Host, pending: Option<&PendingRequest>) -> Self {
+        let limit = pending.and_then(|PendingRequest { program, request, .. }| {
+            let limit = request.policy().limit.clone()?;
+            Some(Box::new((
+                LimitName(request.is_confined.then(|| program.clone()), limit.name.clone()),
+                limit,
+            )))
+        });
+        Self {
+            key,
+            host,
+            limit,
+            is_streamed: pending.is_some_and(|it| it.request.policy().stream_to.is_some()),
+        }
+    }
+
+    /// Its program has said how many its host takes, or it may last for minutes. So it does not count among the few
+    /// that a space may have under way to one host.
+    pub(crate) fn is_wide(&self) -> bool {
+        self.limit.is_some() || self.is_streamed
+    }
+}
+
+/// One attempt at a request. The node must answer each with an [`HttpAnswer`], within a timeout
 /// of its own. It must reach only allowed hosts, and follow no redirect.
 #[derive(Debug, PartialEq, Eq)]
 pub struct HttpJob {
@@ -31,16 +124,39 @@ pub struct HttpJob {
 pub struct HttpTicket {
     pub space: Name,
     pub host: Host,
-    pub(crate) key: (UnixMs, Seq),
+    pub(crate) key: RequestKey,
+    /// From 1.
+    pub attempt: u32,
     pub(crate) has_reply: bool,
+    pub is_limited: bool,
+    pub is_streamed: bool,
     /// All that the request's attempts had carried when this one began.
     pub(crate) secrets: Vec<Secret>,
 }
 
 impl HttpTicket {
+    pub fn id(&self) -> AttemptId {
+        AttemptId { space: self.space.clone(), key: self.key, number: self.attempt }
+    }
+
+    /// Whether it must end with its leadership, since the next leader could neither count it nor take its parts.
+    pub fn is_tethered(&self) -> bool {
+        self.is_limited || self.is_streamed
+    }
+
+    /// Whether the body of a response with this status is to be reported in parts.
+    pub fn streams(&self, status: u16) -> bool {
+        self.is_streamed && (200..300).contains(&status)
+    }
+
     /// Whether a reply or a failure shows the headers or body of a response with this status.
     pub fn shows(&self, status: u16) -> bool {
         !is_worth_repeating(status) && (self.has_reply || !(200..300).contains(&status))
+    }
+
+    /// It is costly to make.
+    pub fn part_redactor(&self) -> PartRedactor {
+        PartRedactor::new(&self.secrets)
     }
 
     pub fn has_secrets(&self) -> bool {
@@ -86,6 +202,8 @@ pub enum HttpBody {
     Text(String),
     /// As many bytes, which are not valid in their charset, or whose type is a binary one.
     Bytes { bytes: Vec<u8>, charset: &'static Encoding, has_binary_type: bool },
+    /// All its parts have been taken.
+    Streamed,
     /// By a network error or a timeout.
     CutOff(String),
     /// What is wrong with it, to follow "a body".
@@ -101,7 +219,7 @@ impl HttpBody {
                 let (text, _, is_malformed) = charset.decode(bytes);
                 (!(is_malformed && *has_binary_type)).then(|| text.into_owned())
             }
-            Self::CutOff(_) | Self::Unusable(_) => None,
+            Self::Streamed | Self::CutOff(_) | Self::Unusable(_) => None,
         }
     }
 }

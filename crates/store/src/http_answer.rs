@@ -14,6 +14,8 @@ pub struct HttpAnswer {
     /// Its messages are redacted, and a whole body has moved to `shown`.
     pub(crate) result: HttpResult,
     pub(crate) shown: Shown,
+    /// Some of the request may have reached its server.
+    pub(crate) has_left: bool,
 }
 
 /// What a program or an operator may see of a response.
@@ -47,7 +49,13 @@ impl HttpAnswer {
         {
             *message = redactor.redact(std::mem::take(message));
         }
-        Self { ticket, result, shown }
+        let has_left = !matches!(result, HttpResult::Unsent | HttpResult::Forbidden(_));
+        Self { ticket, result, shown, has_left }
+    }
+
+    /// For an attempt that may have failed before it had a connection.
+    pub fn having_left(self, has_left: bool) -> Self {
+        Self { has_left, ..self }
     }
 
     pub fn result(&self) -> &HttpResult {

@@ -44,7 +44,7 @@ pub enum Timers {}
 /// `events/ticks.rs`.
 pub enum Schedules {}
 
-/// Programs' HTTP requests: `effects/http.rs` and `responses.rs`.
+/// Programs' HTTP requests: `effects/http.rs`, `attempts.rs`, `responses.rs`, `streams.rs` and `request_keys.rs`.
 pub enum Requests {}
 
 /// `effects/secrets.rs`.

@@ -58,4 +58,5 @@ enum Kind {
     ChangeLogHead(crate::change_log::Head),
     ChangeLogPreamble(crate::change_log::Preamble),
     ChangeFeed(tidewell_model::change_feed::ChangeFeed),
+    Attempts(rows::Attempts),
 }

@@ -67,13 +67,27 @@ export class Outside {
       throw new TypeError(`\`onRequest\` must return a Response, and did not for ${method} ${url}`);
     }
     if (response.type === "error") return void reply.destroy();
-    const answer = Buffer.from(await response.arrayBuffer());
+    if (response.bodyUsed)
+      throw new TypeError(`\`onRequest\` has returned a Response that was used, for ${method} ${url}`);
     const head = [...response.headers].filter(([name]) => !/^(content-length|transfer-encoding)$/.test(name));
     // It would be the real one.
     reply.sendDate = false;
     reply.writeHead(response.status, head.flat());
-    reply.end(method === "HEAD" ? undefined : answer);
+    if (method === "HEAD" || !response.body) return void reply.end();
+    reply.flushHeaders();
+    await pass(response.body.getReader(), reply).catch(() => reply.destroy());
   }
+}
+
+/** Each chunk goes out as it comes. A body that fails cuts the answer off there. */
+async function pass(body: ReadableStreamDefaultReader<Uint8Array>, reply: ServerResponse): Promise<void> {
+  const cancel = () => body.cancel().catch(() => {});
+  if (reply.destroyed) return cancel();
+  reply.on("close", cancel);
+  for (let chunk = await body.read(); !chunk.done; chunk = await body.read()) {
+    await new Promise((written) => reply.write(chunk.value, written));
+  }
+  reply.end();
 }
 
 function requestOf(method: string, url: string, headers: [string, string][], bytes: Buffer): Request {

@@ -63,6 +63,7 @@ mod shell;
 mod socket;
 mod spaces;
 mod stops;
+mod streaming;
 mod support;
 mod suspends;
 mod tenants;

@@ -1,9 +1,9 @@
 //! The end of a run: a handler's goes into the journal, a derived value's into the graph, and a query's to its asker.
 
 use smallvec::SmallVec;
-use tidewell_model::EventError;
 use tidewell_model::run::RunOutput;
 use tidewell_model::wave::Handled;
+use tidewell_model::{EventError, EventErrorCode};
 
 use super::Space;
 use crate::cache::JobId;
@@ -33,6 +33,11 @@ impl Space {
                     .effects
                     .iter_mut()
                     .for_each(|it| it.settle_tenant(&self.view.lease.name, cx.cluster_version));
+                if let Some(message) = output.effects.iter().find_map(|it| it.too_new_for(cx.cluster_version))
+                {
+                    let error = EventError::new(EventErrorCode::HandlerThrew, message);
+                    output = RunOutput { logs: output.logs, ..failed(error) };
+                }
                 self.finish_handler(cx, id, output);
                 self.withdraw_latecomer(cx);
             }

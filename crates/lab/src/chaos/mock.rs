@@ -1,12 +1,13 @@
 //! The outside server on a loopback port, for a cluster of real processes.
 
+use std::error::Error;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
-use hyper::body::Incoming;
+use hyper::body::{Body, Incoming};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Request, Response};
@@ -15,7 +16,7 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
 use super::outside::Outside;
-use super::{Load, Recorder, Trial, Users};
+use super::{Api, Callers, Load, Recorder, Trial, Users, callers};
 use crate::check::script::Following;
 use crate::client::Client;
 
@@ -44,18 +45,33 @@ impl Mock {
         let url = format!("http://{}/", self.address).into();
         let trial =
             Trial::start_with_outside(client, load, recorder, Some(url), Following::OneValue, users).await?;
-        self.serving.spawn(serve(self.listener.clone(), Outside::new(trial.clients.clone()).into()));
+        let outside = Arc::new(Outside::new(trial.clients.clone()));
+        self.serving.spawn(serve(self.listener.clone(), move |request| answer(outside.clone(), request)));
         Ok(trial)
+    }
+
+    /// The same for [`Callers`], in place of a trial.
+    pub async fn install_callers(&mut self, client: Client, seed: u64) -> Result<Callers> {
+        let (api, url) = (Api::new(), format!("http://{}/", self.address));
+        let callers = Callers::install(client, api.clone(), &url, seed).await?;
+        self.serving.spawn(serve(self.listener.clone(), move |it| callers::mock::answer(api.clone(), it)));
+        Ok(callers)
     }
 }
 
-async fn serve(listener: Arc<TcpListener>, outside: Arc<Outside>) {
+async fn serve<B, F>(
+    listener: Arc<TcpListener>,
+    answer: impl Fn(Request<Incoming>) -> F + Clone + Send + 'static,
+) where
+    B: Body<Data = Bytes, Error: Into<Box<dyn Error + Send + Sync>>> + Send + 'static,
+    F: Future<Output = Result<Response<B>>> + Send + 'static,
+{
     let mut connections = JoinSet::new();
     loop {
         // A node may die while it connects.
         let Ok((stream, _)) = listener.accept().await else { continue };
-        let outside = outside.clone();
-        let service = service_fn(move |request| answer(outside.clone(), request));
+        _ = stream.set_nodelay(true);
+        let service = service_fn(answer.clone());
         connections.spawn(http1::Builder::new().serve_connection(TokioIo::new(stream), service));
         while connections.try_join_next().is_some() {}
     }

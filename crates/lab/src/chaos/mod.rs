@@ -1,6 +1,7 @@
 //! Clients that record all they send and get, while faults are done to the cluster's real processes.
 
 mod backlog;
+mod callers;
 mod clients;
 mod consumers;
 mod dice;
@@ -33,6 +34,7 @@ use anyhow::{Result, ensure};
 use tokio::time::{Instant, sleep};
 
 pub use self::backlog::{Deadline, until_worked_off};
+pub use self::callers::{Api, Callers, Performance};
 pub use self::clients::{Clients, Effort};
 pub use self::faults::{Damage, Fault, Kind, LoadMode, Round};
 pub use self::injected::{disturb_loads, end_load_faults, evict};

@@ -1,5 +1,6 @@
 //! The `chaos` command.
 
+use std::cell::Cell;
 use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -13,9 +14,9 @@ use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep};
 
 use super::growth::Growth;
-use super::{Injector, Kind, Load, Mock, Recorder, Round, Trial, Users, end_load_faults};
+use super::{Api, Fault, Injector, Kind, Load, Mock, Recorder, Round, Trial, Users, end_load_faults};
 use crate::check::check;
-use crate::check::history::Record;
+use crate::check::history::{Entry, Micros, Record};
 use crate::client::Client;
 use crate::local::{self, LocalCluster};
 
@@ -23,6 +24,8 @@ const HISTORY: &str = "history.jsonl";
 const LONGEST_CALM_MS: u64 = 4_000;
 /// Less than the longest fault, so that some consumers fall further behind.
 const CHANGES_KEPT: Duration = Duration::from_secs(20);
+/// The mock shares its machine with the nodes, and may come to a request late.
+const SHORTEST_SECOND: Micros = 750_000;
 const WORKERS: usize = 4;
 
 #[derive(Debug, clap::Args)]
@@ -97,13 +100,15 @@ async fn judge(args: &Args) -> Result<()> {
 }
 
 async fn run_locally(args: &Args, dir: PathBuf, recorder: Recorder) -> Result<Vec<Record>> {
-    let mut mock = Mock::bind().await?;
+    let (mut mock, mut api) = (Mock::bind().await?, Mock::bind().await?);
     let flags = [
         "--allow-faults",
         "--memory",
         &args.memory.as_u64().to_string(),
         "--allow-host",
         &mock.address.to_string(),
+        "--allow-host",
+        &api.address.to_string(),
     ]
     .map(String::from);
     let mut cluster = LocalCluster::start(local::Options {
@@ -119,13 +124,22 @@ async fn run_locally(args: &Args, dir: PathBuf, recorder: Recorder) -> Result<Ve
     let mut trial = mock.start_trial(client, Users::of(&cluster)?, args.load, recorder).await?;
     trial.add_consumers(CHANGES_KEPT).await?;
     let clients = trial.clients.clone();
+    let callers = api.install_callers(clients.client.apart(), args.load.seed).await?;
     let mut injector = Injector::new(&mut cluster, &clients);
     if kinds.contains(&Kind::Partition) {
         injector.interpose_links().await?;
     }
     let beside = start_beside(&args.beside, injector.cluster)?;
-    inject(&mut injector, &trial, kinds, args).await?;
-    println!("healed; draining and reading out");
+    let is_over = &Cell::new(false);
+    let faults = async {
+        inject(&mut injector, (&trial, &callers.api), kinds, args).await?;
+        println!("healed; draining and reading out");
+        is_over.set(true);
+        Ok(())
+    };
+    for (space, calls) in tokio::try_join!(faults, callers.run(is_over, SHORTEST_SECOND))?.1 {
+        clients.recorder.record(&space, 0, Entry::Calls(calls.into()));
+    }
     let history = trial.finish().await?;
     if let Some(mut child) = beside {
         let status = child.wait().await?;
@@ -135,7 +149,12 @@ async fn run_locally(args: &Args, dir: PathBuf, recorder: Recorder) -> Result<Ve
     Ok(history)
 }
 
-async fn inject(injector: &mut Injector<'_>, trial: &Trial, kinds: &[Kind], args: &Args) -> Result<()> {
+async fn inject(
+    injector: &mut Injector<'_>,
+    (trial, api): (&Trial, &Api),
+    kinds: &[Kind],
+    args: &Args,
+) -> Result<()> {
     let mut rng = ChaCha8Rng::seed_from_u64(args.load.seed);
     let started = Instant::now();
     while started.elapsed() < args.duration {
@@ -144,7 +163,11 @@ async fn inject(injector: &mut Injector<'_>, trial: &Trial, kinds: &[Kind], args
         let round = Round::draw(&mut rng, kinds, injector.cluster, &trial.clients.spaces);
         let (seconds, answers) = (started.elapsed().as_secs(), trial.clients.answers());
         println!("{seconds:>5} s, {answers:>7} answers: {:?} for {:?}", round.faults, round.hold);
+        let began = Instant::now();
         injector.play(&round).await?;
+        if round.faults.iter().any(|fault| matches!(fault, Fault::Pause(_))) {
+            api.note_freeze(began.elapsed());
+        }
     }
     injector.wait_until_whole().await?;
     end_load_faults(&trial.clients.client).await

@@ -89,6 +89,8 @@ pub enum Entry {
     Refused(Tag),
     /// An attempt at a call has reached the outside server.
     Attempt(Attempt),
+    /// All that a space's requests with a policy have met.
+    Calls(Box<super::calls::Calls>),
     /// What the error of a run that threw or rejected says that it saw.
     FailedRun(Receipt),
     /// An entry in the list of failures.

@@ -4,6 +4,7 @@
 //! claims to have put it. The checker replays them in that order on a plain map, and demands that
 //! every read fits and that the order agrees with real time. A false claim can only fail the check.
 
+pub mod calls;
 mod change_feeds;
 pub mod clocks;
 mod effects;
@@ -70,6 +71,7 @@ pub fn check(history: &[Record]) -> Verdict {
     change_feeds::check(history, &index, &output.writes, &mut verdict);
     times::check(history, &index, &mut verdict);
     requests::check(history, &index, &output.made, &mut verdict);
+    calls::check(history, &mut verdict);
     verdict
 }
 

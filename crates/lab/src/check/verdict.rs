@@ -43,6 +43,12 @@ pub enum Violation {
     PhantomRequest,
     /// A request had another secret than its space's, or one that was replaced before its run committed.
     WrongSecret,
+    /// A request had more or later attempts than its `retry` allows, or than its reply says.
+    TooManyAttempts,
+    /// More attempts came in a second, or at once, than their `limit` allows.
+    LimitPassed,
+    /// The parts of an answer were not what one attempt after another had got, or lacked some of the last.
+    WrongPart,
     /// A post or commit took effect though its only attempt was refused.
     RefusalIgnored,
     /// An event had two ids, or two events had one. Likewise for requests and their keys.

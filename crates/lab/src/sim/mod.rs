@@ -22,6 +22,7 @@ mod machine;
 mod mender;
 mod missed_splits;
 mod ready;
+mod requests;
 mod schedules;
 mod served;
 mod starved;
@@ -66,6 +67,7 @@ pub use self::lost_majority::{
 pub use self::mender::run_mender;
 pub use self::missed_splits::{run_return_after_missed_splits, run_return_of_a_named_store};
 pub use self::ready::run_readiness;
+pub use self::requests::run_requests;
 pub use self::schedules::{WrongClocks, run_schedules, run_schedules_with};
 pub use self::served::{Trouble, run_served};
 pub use self::starved::{run_pause_of_a_starved_store, run_removal_beside_starved_stores};
@@ -149,6 +151,9 @@ pub struct Args {
     /// Checks only that each delivery of a webhook runs once, however often it is sent
     #[arg(long, group = "scenario")]
     hooks: bool,
+    /// Checks only requests' retries, limits, cancels and streamed answers
+    #[arg(long, group = "scenario")]
+    requests: bool,
     /// Checks only that reused names of programs answer as fresh ones do, and cold spaces as warm ones
     #[arg(long, group = "scenario")]
     twins: bool,
@@ -223,6 +228,7 @@ fn simulate(args: &Args) -> Result<Summary> {
         _ if args.usage => run_usage,
         _ if args.schedules => run_schedules,
         _ if args.hooks => run_hooks,
+        _ if args.requests => run_requests,
         _ if args.twins => run_twins,
         _ if args.bulky => run_bulky,
         _ if args.accounts => run_accounts,

@@ -71,4 +71,6 @@ pub enum EventErrorCode {
     /// A confined program lacks a right.
     Forbidden,
     Paused,
+    /// A program has cancelled or replaced its request. From version 6.
+    Cancelled,
 }

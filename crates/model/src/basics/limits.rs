@@ -25,6 +25,12 @@ pub const REQUEST_HEAD_BYTES: usize = 32 << 10;
 pub const REQUEST_TIMEOUT_MS: u64 = 120_000;
 /// The longest attempt at a program's request, and so the greatest `timeoutMs`.
 pub const REQUEST_ATTEMPT_MS: u64 = 600_000;
+/// The greatest `retry.forMs`: a week.
+pub const REQUEST_RETRY_MS: u64 = 7 * 86_400_000;
+/// The greatest `retry.attempts` and `limit.atOnce`.
+pub const REQUEST_COUNTS: u32 = 10_000;
+/// Of `limit.perSecond`. A new leader waits for as long as one attempt counts, so that must be short.
+pub const REQUEST_RATES: std::ops::RangeInclusive<f64> = 1.0 / 60.0..=10_000.0;
 pub const VALUE_NESTING: usize = 64;
 /// Not counting its source map.
 pub const SOURCE_BYTES: usize = 8 * MIB;

@@ -7,6 +7,7 @@ pub mod era;
 pub mod event;
 pub mod hook;
 pub mod hops;
+mod http_request;
 pub mod index;
 pub mod leadership;
 mod letter;

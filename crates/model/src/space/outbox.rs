@@ -1,8 +1,8 @@
 //! Effects: as a handler asks for them, and as numbered rows of an outbox.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use super::http_request::{HttpRequest, Limit, MaybeSecret, Policy, Rate, Retry};
 pub use super::letter::Letter;
 use crate::event::{Outcome, ReplyTo};
 use crate::hops::Hops;
@@ -19,7 +19,7 @@ pub enum Effect {
         delay_ms: Millis,
         key: Option<Text>,
     },
-    /// Drops the program's delayed send with this key.
+    /// Drops the program's delayed send and its request with this key.
     Cancel {
         key: Text,
     },
@@ -35,54 +35,13 @@ impl Effect {
             letter.tenant = letter.tenant.or((target != space).then_some(0)).filter(|_| version >= SIXTH);
         }
     }
-}
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HttpRequest {
-    pub url: MaybeSecret,
-    pub method: Text,
-    pub headers: Vec<(Text, MaybeSecret)>,
-    pub body: Option<Bytes>,
-    pub reply_to: Option<ReplyTo>,
-    /// How long an attempt waits for a silent server.
-    pub timeout: Millis,
-    /// A confined program made it, so it does not outlive that program's rights.
-    pub is_confined: bool,
-    /// The secret that signs each attempt.
-    pub sign: Option<Name>,
-}
-
-impl HttpRequest {
-    /// Those whose values it sends.
-    pub fn carried_secrets(&self) -> impl Iterator<Item = &Name> {
-        let parts = [&self.url].into_iter().chain(self.headers.iter().map(|(_, value)| value));
-        parts.filter_map(|part| if let MaybeSecret::Secret(name) = part { Some(name) } else { None })
-    }
-
-    /// With that `traceparent` header, unless its program has given it one.
-    pub fn traced(&self, traceparent: Option<&Text>) -> Self {
-        const HEADER: &str = "traceparent";
-        let has_own = || self.headers.iter().any(|(name, _)| name.eq_ignore_ascii_case(HEADER));
-        let mut request = self.clone();
-        let added = traceparent.filter(|_| !has_own());
-        request.headers.extend(added.map(|value| (HEADER.into(), MaybeSecret::Plain(value.to_string()))));
-        request
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum MaybeSecret {
-    Plain(String),
-    /// Filled in at delivery.
-    Secret(Name),
-}
-
-impl MaybeSecret {
-    pub fn shown(&self) -> &str {
-        match self {
-            Self::Plain(text) => text,
-            Self::Secret(_) => "[secret]",
-        }
+    /// Why a cluster of this version cannot store it, if it cannot.
+    pub fn too_new_for(&self, version: Version) -> Option<&'static str> {
+        (version < SIXTH && matches!(self, Self::Request(request) if request.policy.is_some())).then_some(
+            "a request can have `key`, `retry`, `limit` or `streamTo` only once the cluster's upgrade is complete: \
+             run `tidewell cluster finalize`",
+        )
     }
 }
 

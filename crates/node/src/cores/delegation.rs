@@ -9,7 +9,7 @@ use tidewell_model::storage::{HashRange, ReadError};
 use tidewell_model::succession::WorkingSet;
 use tidewell_model::{Leadership, Millis, Name, NodeId, ShardId, SpaceHash};
 use tidewell_replica::{Claim, Part};
-use tidewell_store::{Action, AgeClock, Counters, HttpAnswer, Stats};
+use tidewell_store::{Action, AgeClock, Counters, HttpNews, Stats};
 
 /// One spell for which this node serves a shard without a break. An election, a handover and a split each end one.
 /// The halves of a split may keep its leadership: see `lineage`.
@@ -87,7 +87,7 @@ pub enum Item {
         /// The longest that one of its proposals had waited.
         delay: Millis,
     },
-    Http(Box<HttpAnswer>),
+    Http(Box<HttpNews>),
 }
 
 /// From a lane to the Raft thread.

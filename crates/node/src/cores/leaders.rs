@@ -21,7 +21,7 @@ use tidewell_model::wave::Wave;
 use tidewell_model::{BootId, DocId, Message, Millis, Name, NodeId, Now, SpaceHash, Text};
 use tidewell_replica::Frozen;
 use tidewell_store::{
-    Action, Admission, AgeClock, Arrival, CannotLead, Counters, Courier, Executors, Heirloom, HttpAnswer,
+    Action, Admission, AgeClock, Arrival, CannotLead, Counters, Courier, Executors, Heirloom, HttpNews,
     Outlook, Shard, Stats,
 };
 
@@ -243,9 +243,9 @@ impl<S: View> Leaders<S> {
     }
 
     /// If the shard has another leader by now, that one makes the request again.
-    fn on_http(&mut self, answer: HttpAnswer) {
-        if let Some(led) = serving(&mut self.led, answer.ticket.space.space_hash()) {
-            led.run(&mut self.around, |rules, context| rules.on_http(context, answer));
+    fn on_http(&mut self, news: HttpNews) {
+        if let Some(led) = serving(&mut self.led, news.space().space_hash()) {
+            led.run(&mut self.around, |rules, context| rules.on_http(context, news));
         }
     }
 

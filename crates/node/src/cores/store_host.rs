@@ -22,7 +22,7 @@ use tidewell_model::time::TICK;
 use tidewell_model::wire::LaneId;
 use tidewell_model::{BootId, Leadership, Message, Millis, NodeId, ShardId, SpaceHash, mark};
 use tidewell_replica::{AppliedLog, Engine, Event, GroupStatus, Log, Reluctance, Replicas, Role, WriteError};
-use tidewell_store::{Action, AgeClock, Counters, HttpAnswer, Stats};
+use tidewell_store::{Action, AgeClock, Counters, HttpNews, HttpOrder, Stats};
 
 use super::backups::{WithLog, concerns_log, notice_of};
 use super::change_logs::ChangeLogs;
@@ -289,9 +289,9 @@ impl<E: Engine> StoreHost<E> {
         }
     }
 
-    pub fn on_http(&mut self, answer: Box<HttpAnswer>) {
-        let lane = LaneId::of(answer.ticket.space.space_hash(), self.news.len());
-        self.news[lane.index].push(Item::Http(answer));
+    pub fn on_http(&mut self, news: Box<HttpNews>) {
+        let lane = LaneId::of(news.space().space_hash(), self.news.len());
+        self.news[lane.index].push(Item::Http(news));
     }
 
     /// Ends a batch. After an error the process must stop.
@@ -616,7 +616,7 @@ impl<E: Engine> StoreHost<E> {
             match action {
                 Action::Send(to, message) => self.work.messages.push((to, message)),
                 Action::Read(job) => self.reads.push(job),
-                Action::Http(job) => self.work.requests.push(*job),
+                Action::Http(order) => self.work.requests.push(*order),
                 Action::Keep(notes) => self.work.notes.push(notes),
                 Action::ReachEra(group, era) => _ = self.replicas.reach_era(group, era),
                 Action::ReportRollback(space, evidence) => {
@@ -665,6 +665,7 @@ impl<E: Engine> StoreHost<E> {
         shard.ends_at = Some(now + LAST_PROPOSALS);
         self.vacated.insert(group, now + LONGEST_WAIT);
         self.succession.on_end(group);
+        self.work.requests.push(HttpOrder::StopTethered(shard.route.range));
         tell_all(&mut self.news, || Item::End(shard.session));
     }
 

@@ -8,7 +8,7 @@ use tidewell_model::message::ReadJob;
 use tidewell_model::trace::Notes;
 use tidewell_model::{Message, Millis, NodeId};
 use tidewell_replica::{LogBatch, SnapshotJob};
-use tidewell_store::{Counters, HttpJob, Stats};
+use tidewell_store::{Counters, HttpOrder, Stats};
 
 use super::backups::WithLog;
 use super::delegation::News;
@@ -31,8 +31,8 @@ pub struct Work<Snapshot> {
     pub snapshot_jobs: Vec<SnapshotJob>,
     /// Each to be run on the snapshot beside it.
     pub warmups: Vec<(Snapshot, Warmup)>,
-    /// Programs' HTTP requests. Each must be answered.
-    pub requests: Vec<HttpJob>,
+    /// For programs' HTTP requests, in order.
+    pub requests: Vec<HttpOrder>,
     /// For traces. All that they tell of has just committed.
     pub notes: Vec<Notes>,
     /// Each for the lane beside it.

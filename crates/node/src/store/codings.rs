@@ -50,8 +50,7 @@ pub(super) fn undo(codings: &[String], mut bytes: Vec<u8>, has_secrets: bool) ->
             "deflate" => up_to_the_limit(DeflateDecoder::new(&mut rest)),
             // With a larger buffer it would take bytes beyond its end.
             "br" => up_to_the_limit(Decompressor::new(&mut rest, 1)),
-            "identity" | "none" | "binary" | "aws-chunked" => continue,
-            coding if encoding_rs::Encoding::for_label(coding.as_bytes()).is_some() => continue,
+            coding if changes_nothing(coding) => continue,
             // A secret cannot be found among bytes that may be packed.
             coding
                 if UNSUPPORTED.contains(&coding.trim_start_matches("x-"))
@@ -71,6 +70,20 @@ pub(super) fn undo(codings: &[String], mut bytes: Vec<u8>, has_secrets: bool) ->
         };
     }
     if bytes.len() > PAYLOAD_BYTES { Err(too_large()) } else { Ok(bytes) }
+}
+
+/// For a body that is streamed. No compression was asked for, and only gzip is sent unasked.
+pub(super) fn is_gzip(codings: &[String]) -> Result<bool, String> {
+    match Vec::from_iter(codings.iter().map(String::as_str).filter(|it| !changes_nothing(it)))[..] {
+        [] => Ok(false),
+        ["gzip" | "x-gzip"] => Ok(true),
+        ref others => Err(format!("in the encoding {}, which cannot be streamed", others.join(", "))),
+    }
+}
+
+fn changes_nothing(coding: &str) -> bool {
+    matches!(coding, "identity" | "none" | "binary" | "aws-chunked")
+        || encoding_rs::Encoding::for_label(coding.as_bytes()).is_some()
 }
 
 fn gzip_members(rest: &mut &[u8]) -> io::Result<Vec<u8>> {

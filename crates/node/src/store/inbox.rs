@@ -10,7 +10,7 @@ use tidewell_model::cluster::MapChange;
 use tidewell_model::{Millis, NodeId, ShardId};
 use tidewell_replica::disk::{CompactionGauge, DataFolder, ScrubCounts};
 use tidewell_replica::{ChunkRead, GroupStatus, Intent, WriteError};
-use tidewell_store::HttpAnswer;
+use tidewell_store::HttpNews;
 
 use super::readers::Readers;
 use crate::cores::delegation::Report;
@@ -31,7 +31,7 @@ pub(super) enum Input {
     EngineFlushed,
     ChunkRead(ChunkRead),
     WriteFailed(WriteError),
-    HttpDone(Box<HttpAnswer>),
+    Http(Box<HttpNews>),
     HandOver,
     Warmed(ShardId),
     ListCopies(mpsc::Sender<Vec<GroupStatus>>),

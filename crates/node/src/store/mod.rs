@@ -276,7 +276,7 @@ impl Driver {
             }
             Input::ChunkRead(read) => self.host.replicas().chunk_read(read),
             Input::WriteFailed(error) => return Err(error),
-            Input::HttpDone(done) => self.host.on_http(done),
+            Input::Http(news) => self.host.on_http(news),
             Input::HandOver => self.host.begin_stopping(),
             Input::Warmed(shard) => self.host.on_warmed(shard),
             Input::ListCopies(answer) => drop(answer.send(self.host.replicas().status())),
@@ -308,7 +308,7 @@ impl Driver {
         work.warmups.into_iter().for_each(|job| self.warmers.send(job).expect("warmers never end"));
         work.requests
             .into_iter()
-            .for_each(|job| self.requester.start(job, &self.inbox, &self.switchboard.parts().traces));
+            .for_each(|order| self.requester.carry_out(order, &self.inbox, &self.switchboard.parts().traces));
         if work.flush_engine {
             let inbox = self.inbox.clone();
             self.host.replicas().engine_mut().flush(move |result| {

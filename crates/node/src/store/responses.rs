@@ -2,6 +2,7 @@
 
 use std::io;
 
+use bytes::Bytes;
 use data_url::mime::Mime;
 use encoding_rs::{Encoding, UTF_8};
 use http::header::{
@@ -48,18 +49,33 @@ pub(super) struct Received {
     has_secrets: bool,
 }
 
-impl Received {
-    pub async fn read(response: &mut Response<Incoming>, patience: &Patience, ticket: &HttpTicket) -> Self {
-        let (status, headers) = (response.status().as_u16(), response.headers());
+pub(super) struct Framing {
+    pub codings: Vec<String>,
+    /// A body that is not framed by a length or by chunks ends with its connection.
+    pub is_framed: bool,
+}
+
+impl Framing {
+    pub fn of(response: &Response<Incoming>) -> Self {
+        let headers = response.headers();
         let named = [CONTENT_ENCODING, TRANSFER_ENCODING].into_iter().flat_map(|name| headers.get_all(name));
         let named = named.map(text_of).collect::<Vec<_>>().join(",").to_ascii_lowercase();
         let mut codings: Vec<_> =
             named.split([',', ' ', '\t']).filter(|it| !it.is_empty()).map(String::from).collect();
         let is_chunked = codings.pop_if(|last| last == "chunked").is_some();
         // The client knows the length also where there can be no body, as after `HEAD`.
-        let is_framed = is_chunked
-            || headers.contains_key(CONTENT_LENGTH)
-            || response.body().size_hint().exact().is_some();
+        let length = response.body().size_hint().exact();
+        if length == Some(0) {
+            codings.clear();
+        }
+        Self { codings, is_framed: is_chunked || headers.contains_key(CONTENT_LENGTH) || length.is_some() }
+    }
+}
+
+impl Received {
+    pub async fn read(response: &mut Response<Incoming>, patience: &Patience, ticket: &HttpTicket) -> Self {
+        let (status, Framing { mut codings, is_framed }) =
+            (response.status().as_u16(), Framing::of(response));
         let bytes = patience.wait_for(bytes(response.body_mut(), is_framed)).await;
         let bytes = bytes.unwrap_or_else(|cause| Err(HttpBody::CutOff(cause)));
         let (headers, has_secrets) = (std::mem::take(response.headers_mut()), ticket.has_secrets());
@@ -80,6 +96,12 @@ impl Received {
         Self { status, headers, codings, bytes, has_secrets }
     }
 
+    /// For one whose body has gone to its shard in parts, and has ended so.
+    pub fn relayed(response: &mut Response<Incoming>, end: HttpBody) -> Self {
+        let (status, headers) = (response.status().as_u16(), std::mem::take(response.headers_mut()));
+        Self { status, headers, codings: Vec::new(), bytes: Err(end), has_secrets: false }
+    }
+
     /// For one that has lost its place. It keeps only what says when to try again, as copies, which hold no buffer.
     pub fn given_up(response: &Response<Incoming>, cause: String) -> Self {
         let headers = [RETRY_AFTER, DATE].into_iter().filter_map(|name| {
@@ -96,7 +118,7 @@ impl Received {
     }
 
     pub fn is_whole(&self) -> bool {
-        self.bytes.is_ok()
+        matches!(self.bytes, Ok(_) | Err(HttpBody::Streamed))
     }
 
     pub fn is_coded(&self) -> bool {
@@ -112,7 +134,7 @@ impl Received {
     /// If it is coded, a server can make this take seconds.
     pub fn decode(self) -> HttpResult {
         let Self { status, mut headers, codings, bytes, has_secrets } = self;
-        let charset = charset(&headers).unwrap_or(UTF_8);
+        let charset = charset(&headers);
         let body = match bytes
             .and_then(|bytes| codings::undo(&codings, bytes, has_secrets).map_err(HttpBody::Unusable))
         {
@@ -143,23 +165,27 @@ pub(super) fn missing(error: anyhow::Error) -> HttpResult {
     }
 }
 
-/// A body that is not framed by a length or by chunks ends with its connection.
 async fn bytes(body: &mut Incoming, is_framed: bool) -> Result<Vec<u8>, HttpBody> {
     let mut bytes = Vec::new();
-    let error = loop {
-        match body.frame().await.transpose().map(|it| it.map(|frame| frame.into_data().unwrap_or_default())) {
-            Ok(Some(chunk)) if bytes.len() + chunk.len() > CODED_BYTES => {
-                return Err(HttpBody::Unusable(codings::too_large()));
-            }
-            Ok(Some(chunk)) => bytes.extend_from_slice(&chunk),
-            Ok(None) => return Ok(bytes),
-            Err(error) => break anyhow::Error::new(error),
+    while let Some(chunk) = next_chunk(body, is_framed).await.map_err(HttpBody::CutOff)? {
+        if bytes.len() + chunk.len() > CODED_BYTES {
+            return Err(HttpBody::Unusable(codings::too_large()));
         }
+        bytes.extend_from_slice(&chunk);
+    }
+    Ok(bytes)
+}
+
+/// `None` at the body's end. An error says what has cut it off.
+pub(super) async fn next_chunk(body: &mut Incoming, is_framed: bool) -> Result<Option<Bytes>, String> {
+    let error = match body.frame().await.transpose() {
+        Ok(frame) => return Ok(frame.map(|frame| frame.into_data().unwrap_or_default())),
+        Err(error) => anyhow::Error::new(error),
     };
     // Many servers close without TLS's `close_notify`, which rustls reports so.
     let mut causes = error.chain().filter_map(|cause| cause.downcast_ref::<io::Error>());
     let is_closed = causes.any(|cause| cause.kind() == io::ErrorKind::UnexpectedEof);
-    if is_closed && !is_framed { Ok(bytes) } else { Err(HttpBody::CutOff(format!("{error:#}"))) }
+    if is_closed && !is_framed { Ok(None) } else { Err(format!("{error:#}")) }
 }
 
 fn body_of(bytes: Vec<u8>, charset: &'static Encoding, has_binary_type: bool) -> HttpBody {
@@ -174,9 +200,10 @@ fn media_types(headers: &HeaderMap) -> impl Iterator<Item = Mime> {
     headers.get_all(CONTENT_TYPE).iter().rev().filter_map(|value| text_of(value).parse().ok())
 }
 
-fn charset(headers: &HeaderMap) -> Option<&'static Encoding> {
+pub(super) fn charset(headers: &HeaderMap) -> &'static Encoding {
     media_types(headers)
         .find_map(|it| Encoding::for_label_no_replacement(it.get_parameter("charset")?.as_bytes()))
+        .unwrap_or(UTF_8)
 }
 
 fn is_binary(Mime { type_, subtype, .. }: &Mime) -> bool {

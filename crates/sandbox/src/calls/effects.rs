@@ -69,12 +69,19 @@ impl Run {
         if let Some((name, _)) = headers.iter().find(|(name, _)| sign.is_some() && is_signers(name)) {
             return Err(Refusal::Misuse(format!("with `sign`, the header {name} is set by the system")));
         }
-        let reply_to = self.reply_to(args)?;
+        let (policy, reply_to) = (self.policy(args)?, self.reply_to(args)?);
         if reply_to.is_some() {
             check_next_hop(hops)?;
+        } else if policy.as_ref().is_some_and(|policy| policy.stream_to.is_some()) {
+            return Err(Refusal::Misuse(
+                "`streamTo` needs a `replyTo`, which hears how the answer ends".into(),
+            ));
         }
         let default_method = if body.is_some() { "POST" } else { "GET" };
         let method = method.map_or(default_method.into(), |method| method.to_ascii_uppercase().into());
+        let names =
+            policy.iter().flat_map(|it| it.key.iter().chain(it.limit.as_ref().map(|limit| &limit.name)));
+        head.bytes += names.map(Text::len).sum::<usize>();
         let bytes = head.bytes + body.as_ref().map_or(0, Bytes::len) + context_bytes(&reply_to);
         let is_confined = self.job.bounds.can.is_some();
         self.add_effect(
@@ -87,6 +94,7 @@ impl Run {
                 timeout,
                 is_confined,
                 sign,
+                policy,
             })),
             bytes,
         )
@@ -106,16 +114,21 @@ impl Run {
     }
 
     fn reply_to(&self, args: &mut Arguments<'_>) -> Result<Option<ReplyTo>, Refusal> {
-        let Some(name) = args.optional(|args| args.string("`replyTo`"))? else { return Ok(None) };
-        let Some(stream) = self.job.code.manifest.streams.iter().find(|stream| stream.as_str() == name)
-        else {
-            let shown = excerpt(&name);
-            return Err(Refusal::Misuse(format!(
-                "`replyTo` must name a stream of this program, not {shown:?}"
-            )));
-        };
+        let Some(stream) = args.optional(|args| self.own_stream(args, "`replyTo`"))? else { return Ok(None) };
         let context = args.json(Bound { what: &"`context`", max_bytes: PAYLOAD_BYTES }, &self.views)?;
-        Ok(Some(ReplyTo { stream: stream.clone(), context }))
+        Ok(Some(ReplyTo { stream, context }))
+    }
+
+    pub(super) fn own_stream(&self, args: &mut Arguments<'_>, what: &str) -> Result<Name, Refusal> {
+        let name = args.string(what)?;
+        self.job.code.manifest.streams.iter().find(|stream| stream.as_str() == name).cloned().ok_or_else(
+            || {
+                Refusal::Misuse(format!(
+                    "{what} must name a stream of this program, not {:?}",
+                    excerpt(&name)
+                ))
+            },
+        )
     }
 
     fn add_effect(&mut self, effect: Effect, bytes: usize) -> Result<(), Refusal> {

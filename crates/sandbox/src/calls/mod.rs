@@ -10,6 +10,7 @@ mod file_url;
 mod hash;
 mod intl;
 mod job;
+mod policy;
 mod refusal;
 mod text;
 mod url;

@@ -135,6 +135,7 @@ fn effects_carry_their_options_in_order() {
         reply_to: None,
         is_confined: false,
         sign: None,
+        policy: None,
     };
     assert_eq!(
         Space::new().handle(&program(body)).effects,

@@ -20,7 +20,7 @@ pub struct OldRequest {
 impl From<OldRequest> for HttpRequest {
     fn from(OldRequest { url, method, headers, body, reply_to }: OldRequest) -> Self {
         let (body, timeout) = (body.map(Into::into), limits::REQUEST_TIMEOUT_MS);
-        Self { url, method, headers, body, reply_to, timeout, is_confined: false, sign: None }
+        Self { url, method, headers, body, reply_to, timeout, is_confined: false, sign: None, policy: None }
     }
 }
 

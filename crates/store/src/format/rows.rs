@@ -137,6 +137,12 @@ pub const DUE_TIMERS: Family<(Seq, u64), DueTimer, part::Timers> =
 pub const TICKS: Family<(UnixMs, u64), NextTick, part::Schedules> = Family::new(Queues, b's', "schedule");
 pub const REQUESTS: Family<RequestKey, PendingRequest, part::Requests> =
     Family::new(Queues, b'h', "HTTP request");
+/// By a request's seq, from its first attempt on. From version 6.
+pub const ATTEMPTS: Family<Seq, Attempts, part::Requests> =
+    Family::new(Queues, b'a', "record of a request's attempts");
+/// By program and key. From version 6.
+pub const REQUEST_KEYS: Family<(Name, Text), RequestKey, part::Requests> =
+    Family::new(Queues, b'k', "key of a request");
 /// By a request's seq: the values of secrets that its attempts have carried.
 pub const CARRIED: Family<Seq, Vec<StoredSecret>, part::Secrets> =
     Family::new(Queues, b'w', "record of a request's secrets");
@@ -477,6 +483,20 @@ pub struct PendingRequest {
     pub queued_at: Seq,
     pub cause: Cause,
 }
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Attempts {
+    pub begun: u32,
+    /// All but those that are known never to have left.
+    pub may_have_arrived: u32,
+    /// The end of the last has not been recorded.
+    pub is_open: bool,
+    pub first_at: UnixMs,
+    /// How the last has failed.
+    pub last_fault: String,
+}
+
+impl super::Row for Attempts {}
 
 /// When a timer is due, and its number.
 pub type TimerKey = (UnixMs, u64);

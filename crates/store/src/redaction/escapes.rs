@@ -5,7 +5,7 @@ use std::ops::Range;
 use encoding_rs::Encoding;
 
 /// Escapes nest, as in a URL in a page in JSON.
-const LAYERS: usize = 3;
+pub(super) const LAYERS: usize = 3;
 /// With its `&` and `;`.
 const LONGEST_ENTITY: usize = 33;
 
@@ -18,10 +18,14 @@ pub(super) struct Reading {
 
 /// The text as it is, and then with one layer of escapes less each time.
 pub(super) fn readings(original: &str) -> impl Iterator<Item = Reading> {
-    Reading { text: original.into(), origins: Vec::new() }.with_fewer_escapes()
+    Reading::of(original).with_fewer_escapes()
 }
 
 impl Reading {
+    pub fn of(original: &str) -> Self {
+        Self { text: original.into(), origins: Vec::new() }
+    }
+
     /// As UTF-8, and as Latin-1 where they are not that. `origin` gets ranges that count from `at`.
     pub fn of_bytes(bytes: &[u8], mut at: usize, origin: impl Fn(Range<usize>) -> Range<usize>) -> Self {
         let mut reading = Self::default();
@@ -66,19 +70,54 @@ impl Reading {
         self.origins[range.start].start as usize..self.origins[range.end - 1].end as usize
     }
 
+    /// Where the character with this byte begins in the original.
+    pub fn start_of(&self, at: usize) -> usize {
+        self.origin(at..at + 1).start
+    }
+
     fn unescaped(&self) -> Option<Self> {
+        Some(self.unescaped_until(|_| false)?.0)
+    }
+
+    /// For a text that may go on. It ends before an escape that is unfinished, whose start in the original it gives too.
+    pub fn unescaped_so_far(&self) -> Option<(Self, Option<usize>)> {
+        self.unescaped_until(may_become_an_escape)
+    }
+
+    /// `None` if nothing would change.
+    fn unescaped_until(&self, ends_at: impl Fn(&str) -> bool) -> Option<(Self, Option<usize>)> {
         if !self.text.contains(['\\', '%', '&', '\r', '\n']) {
             return None;
         }
         let (mut reading, mut at) = (Self::default(), 0);
         while let Some(next) = self.text[at..].chars().next() {
-            let (character, length) = escape_at_start_of(&self.text[at..]).unwrap_or((next, next.len_utf8()));
+            let (character, length) = match escape_at_start_of(&self.text[at..]) {
+                None if ends_at(&self.text[at..]) => return Some((reading, Some(self.start_of(at)))),
+                escape => escape.unwrap_or((next, next.len_utf8())),
+            };
             if !matches!(character, '\r' | '\n') {
                 reading.push(character, self.origin(at..at + length));
             }
             at += length;
         }
-        (reading.text.len() < self.text.len()).then_some(reading)
+        (reading.text.len() < self.text.len()).then_some((reading, None))
+    }
+}
+
+fn may_become_an_escape(end: &str) -> bool {
+    // The four bytes of a character in a URL, or its two halves in JSON.
+    const LONGEST_IN_DIGITS: usize = 12;
+    let has_only_digits_and = |marks: &[u8]| {
+        end.len() < LONGEST_IN_DIGITS && end.bytes().all(|it| it.is_ascii_hexdigit() || marks.contains(&it))
+    };
+    match end.as_bytes() {
+        [b'%', ..] => has_only_digits_and(b"%+"),
+        [b'\\'] | [b'\\', b'u', ..] => has_only_digits_and(b"\\u+"),
+        [b'&', name @ ..] => {
+            end.len() < LONGEST_ENTITY
+                && name.iter().all(|&it| it.is_ascii_alphanumeric() || b"#+".contains(&it))
+        }
+        _ => false,
     }
 }
 

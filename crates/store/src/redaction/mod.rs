@@ -2,6 +2,7 @@
 
 mod escapes;
 mod forms;
+mod parts;
 mod passages;
 
 use std::collections::BTreeSet;
@@ -14,6 +15,7 @@ use encoding_rs::{Encoding, UTF_8};
 use tidewell_model::request::Secret;
 
 use self::escapes::Reading;
+pub use self::parts::PartRedactor;
 use self::passages::{Passages, SHORTEST_IN_BASE64, SHORTEST_RUN};
 
 const MASK: &str = "[secret]";
@@ -58,6 +60,7 @@ impl Redactor {
 }
 
 struct Search {
+    forms: BTreeSet<String>,
     searcher: NFA,
     passages: Passages,
 }
@@ -66,10 +69,12 @@ impl Search {
     fn new(secrets: &[Secret], longest_text: usize) -> Self {
         let forms = secrets.iter().flat_map(|secret| forms::forms_of(&secret.0));
         // Base64 of Latin-1 is shorter than the UTF-8 that it stands for.
-        let forms = BTreeSet::from_iter(forms.filter(|form| (1..=2 * longest_text).contains(&form.len())));
+        let forms = BTreeSet::from_iter(
+            forms.filter(|form| (1..=longest_text.saturating_mul(2)).contains(&form.len())),
+        );
         let searcher =
             NFA::builder().prefilter(false).dense_depth(1).build(&forms).expect("the secrets are bounded");
-        Self { searcher, passages: Passages::new(&forms) }
+        Self { searcher, passages: Passages::new(&forms), forms }
     }
 
     /// All are found before any is replaced, since they may overlap each other or the mask.

@@ -42,6 +42,28 @@ impl Passages {
             }
         }
     }
+
+    /// For a text that may go on: where in the original its last digits begin to spell what may become a secret.
+    pub fn open_from(&self, outer: &Reading, open_in: impl Fn(Reading) -> Option<usize>) -> Option<usize> {
+        let (text, mut starts) = (outer.text.as_bytes(), Vec::new());
+        let run = text.iter().rposition(|&byte| value_of(byte).is_none()).map_or(0, |at| at + 1);
+        for start in run..text.len().min(run + 4) {
+            let bytes = decoded(&text[start..]);
+            let origin = |Range { start: first, end }| {
+                outer.origin(start + first * 4 / 3..start + usize::div_ceil(end * 4, 3))
+            };
+            let first = bytes.iter().rposition(|&it| !self.may_spell[usize::from(it)]).map_or(0, |at| at + 1);
+            // Its last bytes are Latin-1, or the start of a character.
+            let whole = bytes.len() - bytes[first..].utf8_chunks().last().map_or(0, |it| it.invalid().len());
+            for end in [whole, bytes.len()] {
+                starts.extend(open_in(Reading::of_bytes(&bytes[first..end], first, origin)));
+                starts.extend(
+                    Some(start + end * 4 / 3).filter(|&at| at < text.len()).map(|at| outer.start_of(at)),
+                );
+            }
+        }
+        starts.into_iter().min()
+    }
 }
 
 fn stretches(

@@ -124,7 +124,7 @@ impl Shard {
             )),
             recorder: Recorder::default(),
             drain: Drain::default(),
-            outbound: Outbound::default(),
+            outbound: Outbound::new(&config, now),
             waiting: WaitingWrites::default(),
             chores: Chores::new(age, now),
             quota: Quota::default(),

@@ -22,17 +22,20 @@ impl Shard {
         let mut next = outlook.next.take().into_iter().chain(self.chores.next_timer().cloned()).min();
         for (_, space) in Vec::from_iter(self.outbound.agenda.iter().cloned()) {
             let Ok(header) = self.header(context, &space) else { continue };
-            if header.cold.http.requests > 0 && !self.outbound.has_any_of(&space) {
+            if header.cold.http.requests > 0 {
+                let due = self.outbound.known_until(&space).unwrap_or(header.cold.http.request_floor);
                 // That agenda goes by the monotonic clock, which has not moved along.
-                if header.cold.http.request_floor <= context.now.wall {
+                if due <= context.now.wall {
                     self.outbound.agenda.set(&space, Some(0));
                 }
-                next = next.into_iter().chain([(header.cold.http.request_floor, space)]).min();
+                next = next.into_iter().chain([(due, space)]).min();
             }
         }
+        let limited = self.outbound.next_look_at_limits().map(|(at, space)| (at, space.clone()));
+        next = next.into_iter().chain(limited).min();
         outlook.next = next;
         let busy =
-            || self.leases.any_busy().or(self.outbound.any_space()).or(self.drain.any_source()).cloned();
+            || self.leases.any_busy().or(self.outbound.any_busy()).or(self.drain.any_source()).cloned();
         outlook.busy = outlook.busy.take().or_else(busy).or_else(|| self.chores.any_owing_space());
         outlook.failing.extend(self.overview.failing().iter().cloned());
     }

@@ -19,6 +19,7 @@ pub fn request() -> Effect {
         timeout: 120_000,
         is_confined: false,
         sign: None,
+        policy: None,
     }))
 }
 
@@ -33,6 +34,7 @@ pub fn set_secret(world: &mut World) {
 
 pub fn requesting(count: usize) -> World {
     let mut world = World::new(Mode::Warm);
+    world.drive(|shard, context| shard.raise_version(context, tidewell_model::version::SIXTH));
     world.install("a");
     set_secret(&mut world);
     world.emit("a", vec![request(); count]);
@@ -54,7 +56,7 @@ fn a_request_is_resent_by_a_new_leader_under_one_key_and_answered_once() {
     world.reopen();
     world.pass(10);
     let [first, second] = std::mem::take(&mut world.http).try_into().unwrap();
-    assert_eq!(first, second);
+    assert_eq!((&first.url, &first.headers, &first.body), (&second.url, &second.headers, &second.body));
     assert_eq!((first.headers[0].0.as_str(), first.headers[1].1.0.as_str()), ("idempotency-key", "hunter2"));
     assert!(!format!("{first:?}").contains("hunter2"));
     answer(world, first, 404);

@@ -28,6 +28,7 @@ mod notes;
 mod old_doubts;
 mod periods;
 mod pins;
+mod policies;
 mod programs;
 mod random;
 mod refusals;

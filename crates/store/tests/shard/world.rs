@@ -13,7 +13,7 @@ use tidewell_model::routing::Route;
 use tidewell_model::storage::{HashRange, MemoryTables, Period, ReadError, Scan, Table, Txn, View};
 use tidewell_model::watch::Push;
 use tidewell_model::{Epoch, Leadership, Message, Millis, Name, NodeId, Now, Seq};
-use tidewell_store::{Action, Config, Context, Executors, HttpJob, Keyring, Output, Shard, serve};
+use tidewell_store::{Action, Config, Context, Executors, HttpJob, HttpOrder, Keyring, Output, Shard, serve};
 
 use crate::shorthand::name;
 
@@ -130,6 +130,8 @@ pub struct World {
     /// The present leader's deliveries that nobody has carried yet.
     pub under_way: Vec<Delivery>,
     pub http: Vec<HttpJob>,
+    /// All but the starts.
+    pub http_orders: Vec<HttpOrder>,
     pub rollbacks: Vec<Name>,
     pub pushes: Vec<Push>,
     pub last_delay: Millis,
@@ -186,6 +188,7 @@ impl World {
             replies: BTreeMap::new(),
             under_way: Vec::new(),
             http: Vec::new(),
+            http_orders: Vec::new(),
             rollbacks: Vec::new(),
             pushes: Vec::new(),
             last_delay: 0,
@@ -269,7 +272,10 @@ impl World {
             match action {
                 Action::Send(to, message) => self.route_message(to, message),
                 Action::Read(job) => self.route_message(STORE, Message::Reread(Box::new(job))),
-                Action::Http(job) => self.http.push(*job),
+                Action::Http(order) => match *order {
+                    HttpOrder::Start(job) => self.http.push(*job),
+                    order => self.http_orders.push(order),
+                },
                 Action::Keep(_) => unreachable!("a lane makes these"),
                 Action::ReportRollback(space, _) => self.rollbacks.push(space),
                 Action::ReachEra(_, era) => self.route.generation = era.start(),

@@ -1,6 +1,7 @@
 //! A simulated node from the outside: it can be started, killed and paused, and its disk and clock
 //! outlive its process.
 
+mod attempts;
 mod cold_spaces;
 pub mod copies;
 mod copying;

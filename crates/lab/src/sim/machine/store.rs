@@ -21,8 +21,8 @@ use tidewell_node::cores::tick::{Spent, TickSizer};
 use tidewell_node::cores::vitals::Vitals;
 use tidewell_replica::memory::{MemoryEngine, MemorySnapshot};
 use tidewell_replica::{SnapshotJob, WriteError};
-use tidewell_store::{HttpAnswer, HttpBody, HttpJob, HttpResult, HttpTicket};
 
+use super::attempts::Attempts;
 use super::copies::Copies;
 use super::copying::Copying;
 use super::disk::Disk;
@@ -43,7 +43,6 @@ enum Operation {
     Snapshot(SnapshotJob),
     Warmup(MemorySnapshot, Warmup),
     Send(NodeId, Box<Message>),
-    Request(HttpTicket, HttpResult),
 }
 
 type LaneNews = Vec<(usize, News<MemorySnapshot>)>;
@@ -55,6 +54,7 @@ pub struct SimStore {
     /// By the time at which it is done, then in the order begun.
     under_way: BTreeMap<(Millis, u64), Operation>,
     begun: u64,
+    attempts: Attempts,
     last_sync_at: Millis,
     copying: Copying,
     period: TickSizer,
@@ -90,6 +90,7 @@ impl SimStore {
         let host = host.expect("the simulated disk opens");
         let (port, disk) = (port.clone(), disk.clone());
         Self {
+            attempts: Attempts::new(port.world.clone()),
             port,
             disk,
             host,
@@ -151,7 +152,6 @@ impl SimStore {
                 self.host.on_warmed(warmup.shard);
             }
             Operation::Send(to, message) => self.port.send(to, *message),
-            Operation::Request(ticket, result) => self.host.on_http(HttpAnswer::new(ticket, result).into()),
         }
         Ok(())
     }
@@ -187,7 +187,7 @@ impl SimStore {
         for (snapshot, warmup) in work.warmups {
             self.begin(self.disk_time(20 * world.knobs.max_read_delay), Operation::Warmup(snapshot, warmup));
         }
-        work.requests.into_iter().for_each(|job| self.request(job));
+        work.requests.into_iter().for_each(|order| self.attempts.carry_out(order));
         for (snapshot, jobs) in work.reads {
             let snapshot = Arc::new(snapshot);
             jobs.into_iter().for_each(|job| self.read(snapshot.clone(), job));
@@ -196,22 +196,6 @@ impl SimStore {
 
     fn read(&mut self, view: Arc<dyn View>, job: ReadJob) {
         self.begin(self.disk_time(self.port.world.knobs.max_read_delay), Operation::Read(view, job.into()));
-    }
-
-    /// Cuts between nodes do not hide the server, so a leader that has been replaced still reaches it.
-    fn request(&mut self, job: HttpJob) {
-        let header =
-            |wanted: &str| job.headers.iter().find(|(name, _)| name == wanted).map(|(_, value)| &*value.0);
-        let outside = self.port.world.outside.get().expect("programs know of no other server");
-        let treatment = outside.treat(&job.url.0, header, &job.body.unwrap_or_default());
-        let result = match treatment.status {
-            Some(status) => {
-                HttpResult::Response { status, headers: Vec::new(), body: HttpBody::Text(treatment.body) }
-            }
-            None => HttpResult::Failed("the server hung up".into()),
-        };
-        let done_at = self.port.world.elapsed() + treatment.delay.as_millis() as Millis;
-        self.begin(done_at, Operation::Request(job.ticket, result));
     }
 
     fn publish_readings(&mut self) {
@@ -259,12 +243,14 @@ impl SimStore {
             let work = first.remove();
             self.finish(work)?;
         }
+        self.attempts.take_news().into_iter().for_each(|news| self.host.on_http(news.into()));
         self.host.replicas().ousted().map_or(Ok(()), |reason| Err(WriteError(reason.to_string())))?;
         let mut work = self.host.flush()?;
         self.host.check_invariants();
         let patience = self.host.patience(Duration::from_millis(self.port.now().mono));
         let (tick_at, news) = (now + (patience.as_millis() as Millis).max(1), std::mem::take(&mut work.news));
         self.start(work);
+        let tick_at = self.attempts.next_at().map_or(tick_at, |at| at.min(tick_at));
         if self.readings_at.is_some_and(|at| at <= now) {
             self.readings_at = Some(now + READINGS_INTERVAL);
             self.host.set_room(self.port.conditions().is_nearly_full.then_some(0));

@@ -30,7 +30,7 @@ use self::clock::Alarm;
 use self::hosts::Hosts;
 use self::knobs::Knobs;
 use self::trap::Trap;
-use crate::chaos::Outside;
+use crate::chaos::{Api, Outside};
 
 #[expect(clippy::large_enum_variant, reason = "nearly all are messages")]
 pub enum Input {
@@ -101,6 +101,8 @@ pub struct World {
     pub trap_sprung: Notify,
     /// Set when the clients start.
     pub outside: OnceLock<Outside>,
+    /// It gets all requests in its place.
+    pub api: OnceLock<Arc<Api>>,
 }
 
 impl World {
@@ -112,6 +114,7 @@ impl World {
             state: Mutex::new((rng, Network::default())),
             trap_sprung: Notify::new(),
             outside: OnceLock::new(),
+            api: OnceLock::new(),
         })
     }
 

@@ -182,9 +182,18 @@ impl AsyncRead for Watched {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        ready!(self.silence.1.poll_room(context, || *self.silence.0.lock() = Instant::now()));
+        let most = ready!(self.silence.1.poll_room(context, || *self.silence.0.lock() = Instant::now()));
         let before = buffer.filled().len();
-        let poll = Pin::new(&mut self.stream).poll_read(context, buffer);
+        let poll = match most.map(|most| most.min(buffer.remaining())) {
+            None => Pin::new(&mut self.stream).poll_read(context, buffer),
+            Some(most) => {
+                let mut part = ReadBuf::new(buffer.initialize_unfilled_to(most));
+                let poll = Pin::new(&mut self.stream).poll_read(context, &mut part);
+                let read = part.filled().len();
+                buffer.advance(read);
+                poll
+            }
+        };
         self.silence.1.on_read(buffer.filled().len() - before);
         self.watch(poll)
     }

@@ -40,21 +40,29 @@ impl Digestion {
         let (space, host) = (Some(space.clone()), Some(host));
         let shares = [((space.clone(), host), 1), ((space, None), THREADS / 2), ((None, host), THREADS / 2)];
         let shares = shares.map(|(owner, share)| ((is_small, owner), share));
-        let mut turns = Vec::new();
+        // An attempt may be broken off at any wait. Its work then keeps its turns until it ends.
+        let (_tidy, mut turns) = (Tidy(self, &shares), Vec::new());
         for (owner, share) in &shares {
             let line =
                 self.0.lock().entry(owner.clone()).or_insert_with(|| Semaphore::new(*share).into()).clone();
             turns.push(line.acquire_owned().await);
         }
-        let done = POOLS[usize::from(is_small)].spawn_blocking(work).await;
-        drop(turns);
-        let mut lines = self.0.lock();
-        for (owner, _) in &shares {
+        let done = POOLS[usize::from(is_small)].spawn_blocking(move || (work(), drop(turns))).await;
+        done.expect("the work does not panic").0
+    }
+}
+
+/// Forgets the lines that nobody is in.
+struct Tidy<'a>(&'a Digestion, &'a [(Owner, usize)]);
+
+impl Drop for Tidy<'_> {
+    fn drop(&mut self) {
+        let mut lines = self.0.0.lock();
+        for (owner, _) in self.1 {
             if lines.get(owner).is_some_and(|line| Arc::strong_count(line) == 1) {
                 lines.remove(owner);
             }
         }
-        done.expect("the work does not panic")
     }
 }
 

@@ -10,6 +10,8 @@ use tokio::time::{Instant, sleep};
 
 /// With its head.
 const SMALL_ANSWER_BYTES: usize = 32 << 10;
+/// A connection's buffer grows only while reads fill it.
+const STREAMED_AT_ONCE: usize = 16 << 10;
 /// An answer has stalled while so many bytes take longer than this.
 const HEADWAY: (usize, Duration) = (16 << 10, Duration::from_secs(5));
 const BETWEEN_LOOKS: Duration = Duration::from_secs(1);
@@ -20,6 +22,7 @@ struct State {
     bytes: usize,
     is_limited: bool,
     is_held_up: bool,
+    is_streamed: bool,
     reader: Option<Waker>,
 }
 
@@ -38,6 +41,12 @@ impl Inflow {
         let mut state = self.state.lock();
         state.is_limited = false;
         state.reader.take().into_iter().for_each(Waker::wake);
+    }
+
+    /// It needs no place, since little of it is in memory at a time.
+    pub fn stream(&self) {
+        self.state.lock().is_streamed = true;
+        self.lift_limit();
     }
 
     pub fn is_large(&self) -> bool {
@@ -69,8 +78,8 @@ impl Inflow {
         }
     }
 
-    /// Comes before each read. `resume` runs before a hold-up counts as over.
-    pub fn poll_room(&self, context: &Context<'_>, resume: impl FnOnce()) -> Poll<()> {
+    /// Comes before each read, and gives the most that it may take, if there is a most. `resume` runs before a hold-up counts as over.
+    pub fn poll_room(&self, context: &Context<'_>, resume: impl FnOnce()) -> Poll<Option<usize>> {
         let mut state = self.state.lock();
         if state.is_limited && state.bytes > SMALL_ANSWER_BYTES {
             (state.is_held_up, state.reader) = (true, Some(context.waker().clone()));
@@ -78,7 +87,7 @@ impl Inflow {
             return Poll::Pending;
         }
         std::mem::take(&mut state.is_held_up).then(resume);
-        Poll::Ready(())
+        Poll::Ready(state.is_streamed.then_some(STREAMED_AT_ONCE))
     }
 
     pub fn on_read(&self, bytes: usize) {

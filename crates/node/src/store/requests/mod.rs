@@ -9,6 +9,8 @@ mod inflow;
 mod patience;
 mod places;
 mod reach;
+mod reins;
+mod relay;
 mod stand_in;
 
 use std::str::FromStr;
@@ -24,7 +26,7 @@ use http_body_util::Full;
 use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
 use tidewell_model::Millis;
-use tidewell_store::{HttpAnswer, HttpJob, HttpResult, HttpSlot, HttpTicket};
+use tidewell_store::{HttpAnswer, HttpJob, HttpOrder, HttpResult, HttpSlot, HttpTicket};
 use tokio::runtime::Handle;
 use tokio::sync::{OnceCell, Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
@@ -38,8 +40,9 @@ pub(super) use self::patience::Patience;
 use self::places::Places;
 pub use self::reach::AllowedHost;
 pub(super) use self::reach::{NotPublic, Reach};
+use self::reins::{Reins, UnderWay};
 use super::codings;
-use super::inbox::{Input, StoreInbox};
+use super::inbox::StoreInbox;
 use super::responses::{self, Received};
 use crate::clock::Clock;
 use crate::test_engine::Fakes;
@@ -49,6 +52,8 @@ use crate::traces::Traces;
 const PLACES: u64 = 2_048;
 /// The same for attempts whose answers are large. Each of those can hold 1 MiB.
 const LARGE_PLACES: usize = 64;
+/// How many streams may have a large part at a time.
+const LARGE_PARTS: usize = 128;
 /// With the reserves and the idle connections, requests then take an eighth of the open files.
 const FILES_PER_PLACE: u64 = 40;
 /// An attempt that cannot begin goes back to its shard after this, where its rights and secrets are looked up anew.
@@ -67,6 +72,8 @@ pub(super) struct Requester {
     large_places: Mutex<Places>,
     /// For the connections that are kept after a large answer.
     large_buffers: Arc<Semaphore>,
+    large_parts: Semaphore,
+    under_way: UnderWay,
     idle: Arc<Idle>,
     digestion: Digestion,
     runtime: Handle,
@@ -90,6 +97,8 @@ impl Requester {
             places: Mutex::new(Places::new(places)),
             large_places: Mutex::new(Places::new(LARGE_PLACES)),
             large_buffers: Semaphore::new(2 * LARGE_PLACES).into(),
+            large_parts: Semaphore::new(LARGE_PARTS),
+            under_way: UnderWay::default(),
             idle: Idle::new(places),
             digestion: Digestion::default(),
             runtime: Handle::current(),
@@ -98,20 +107,36 @@ impl Requester {
         }))
     }
 
-    pub fn start(self: &Arc<Self>, job: HttpJob, inbox: &Arc<StoreInbox>, traces: &Arc<Traces>) {
-        let (requester, inbox, traces) = (self.clone(), inbox.clone(), traces.clone());
+    pub fn carry_out(self: &Arc<Self>, order: HttpOrder, inbox: &Arc<StoreInbox>, traces: &Arc<Traces>) {
+        match order {
+            HttpOrder::Start(job) => self.start(*job, inbox, traces.clone()),
+            HttpOrder::GoOn(attempt) => self.under_way.go_on(&attempt),
+            HttpOrder::Stop(attempt) => self.under_way.stop(&attempt),
+            HttpOrder::StopTethered(range) => self.under_way.stop_tethered(range),
+        }
+    }
+
+    fn start(self: &Arc<Self>, job: HttpJob, inbox: &Arc<StoreInbox>, traces: Arc<Traces>) {
+        let (requester, reins) = (self.clone(), self.under_way.begin(&job.ticket, inbox));
         self.runtime.spawn(async move {
-            let answer = traces.of_attempt(job, |job| requester.answer(job)).await;
-            inbox.mailbox.put(Input::HttpDone(answer.into()))
+            let answer = traces.of_attempt(job, |job| requester.answer(job, &reins)).await;
+            requester.under_way.end(&reins, answer);
         });
     }
 
-    async fn answer(&self, job: HttpJob) -> HttpAnswer {
+    async fn answer(&self, job: HttpJob, reins: &Reins) -> HttpAnswer {
         let Some(place) = self.place_for(&job.ticket).await else {
             return HttpAnswer::new(job.ticket, HttpResult::Unsent);
         };
         let mut large = LargeClaim::default();
-        let received = self.attempt(&job, &mut large).await;
+        let received = tokio::select! {
+            biased;
+            () = reins.stopped() => Err(match reins.has_left() {
+                true => HttpResult::Failed("the attempt was broken off, since its space's leader changed".into()),
+                false => HttpResult::Unsent,
+            }),
+            received = self.attempt(&job, &mut large, reins) => received,
+        };
         let (space, host, ticket) = (job.ticket.space.clone(), job.ticket.host, job.ticket);
         let is_costly = ticket.has_secrets() || received.as_ref().is_ok_and(Received::is_coded);
         let is_small = received.as_ref().ok().is_none_or(Received::is_small);
@@ -175,7 +200,12 @@ impl Requester {
         self.clock.elapsed().as_millis() as Millis
     }
 
-    async fn attempt(&self, job: &HttpJob, large: &mut LargeClaim) -> Result<Received, HttpResult> {
+    async fn attempt(
+        &self,
+        job: &HttpJob,
+        large: &mut LargeClaim,
+        reins: &Reins,
+    ) -> Result<Received, HttpResult> {
         let (route, mut request) = match &self.fakes {
             Some(fakes) => stand_in::wrapped(fakes, job).map_err(refusal)?,
             None => self.address(job)?,
@@ -186,23 +216,31 @@ impl Requester {
                 Some(connection) => (connection, false),
                 None => (self.dial(&route).await?, true),
             };
-            let patience = Patience::new(&connection.silence, job.timeout);
+            let mut patience = Patience::new(&connection.silence, job.timeout);
             let from = (&job.ticket, &connection.inflow);
             connection.inflow.begin_answer();
+            reins.note_leaving();
             let head = patience.wait_for(connection.sender.try_send_request(request));
             let head = self.with_room(from, large, head).await.flatten();
             match head.map_err(HttpResult::Failed)? {
                 Ok(mut response) => {
-                    let rest = async {
-                        let received = Received::read(&mut response, &patience, &job.ticket).await;
-                        connection.inflow.lift_limit();
-                        // A server may accept a request before it has read the body.
-                        if response.status().is_success() {
-                            _ = patience.wait_for(connection.upload.ended()).await;
-                        }
-                        received
+                    let received = if job.ticket.streams(response.status().as_u16()) {
+                        connection.inflow.stream();
+                        let end = self.relay(&mut response, &job.ticket, &mut patience, reins).await;
+                        Ok(Received::relayed(&mut response, end))
+                    } else {
+                        let rest = async {
+                            let received = Received::read(&mut response, &patience, &job.ticket).await;
+                            connection.inflow.lift_limit();
+                            // A server may accept a request before it has read the body.
+                            if response.status().is_success() {
+                                _ = patience.wait_for(connection.upload.ended()).await;
+                            }
+                            received
+                        };
+                        self.with_room(from, large, rest).await
                     };
-                    let received = match self.with_room(from, large, rest).await {
+                    let received = match received {
                         Ok(received) => received,
                         Err(cause) if response.status().is_success() && connection.upload.is_held_up() => {
                             return Err(HttpResult::Failed(cause));
@@ -306,7 +344,9 @@ fn request_for(job: &HttpJob, method: Method, mut url: Url) -> anyhow::Result<Re
     }
     let request = request.method(method).uri(url.as_str()).body(Full::from(body));
     let mut request = request.context("the request is not valid")?;
-    for (name, value) in [(ACCEPT, "*/*"), (ACCEPT_ENCODING, codings::ACCEPTED)] {
+    // A server that compresses may hold its parts back.
+    let encodings = if job.ticket.is_streamed { "identity" } else { codings::ACCEPTED };
+    for (name, value) in [(ACCEPT, "*/*"), (ACCEPT_ENCODING, encodings)] {
         request.headers_mut().try_entry(name)?.or_try_insert(HeaderValue::from_static(value))?;
     }
     Ok(request)

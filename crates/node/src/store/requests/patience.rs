@@ -8,16 +8,30 @@ use tokio::time::{Instant, timeout_at};
 use super::connections::Silence;
 
 const LONGEST_ATTEMPT: Duration = Duration::from_millis(limits::REQUEST_ATTEMPT_MS);
+const TOO_LONG: &str = "the attempt has taken too long";
 
 pub struct Patience {
     began: Instant,
+    /// Before this, nobody was listening.
+    listens_since: Instant,
     timeout: Duration,
     silence: Silence,
 }
 
 impl Patience {
     pub fn new(silence: &Silence, timeout: Millis) -> Self {
-        Self { began: Instant::now(), timeout: Duration::from_millis(timeout), silence: silence.clone() }
+        let (began, timeout) = (Instant::now(), Duration::from_millis(timeout));
+        Self { began, listens_since: began, timeout, silence: silence.clone() }
+    }
+
+    /// Waits for something other than the server, which is not read meanwhile.
+    pub async fn stand_by(&mut self, other: impl Future<Output = ()>) -> Result<(), String> {
+        let outcome = timeout_at(self.began + LONGEST_ATTEMPT, other).await;
+        self.listens_since = Instant::now();
+        outcome
+            .ok()
+            .filter(|()| self.listens_since < self.began + LONGEST_ATTEMPT)
+            .ok_or_else(|| TOO_LONG.into())
     }
 
     /// Waits for a part of the attempt, or says why no longer.
@@ -27,7 +41,7 @@ impl Patience {
             let deadline = self.end_of_silence().min(end);
             match timeout_at(deadline, &mut part).await {
                 Ok(outcome) => return Ok(outcome),
-                Err(_) if deadline == end => break "the attempt has taken too long".into(),
+                Err(_) if deadline == end => break TOO_LONG.into(),
                 Err(_) if self.end_of_silence() <= deadline => {
                     let timeout = self.timeout.as_millis();
                     break format!("the server was silent for {timeout} ms, the request's `timeoutMs`");
@@ -39,6 +53,6 @@ impl Patience {
     }
 
     fn end_of_silence(&self) -> Instant {
-        self.silence.since().max(self.began) + self.timeout
+        self.silence.since().max(self.listens_since) + self.timeout
     }
 }

@@ -171,6 +171,8 @@ pub struct Gathered {
     pub first_request: Option<RequestKey>,
     /// One that it has put off for long, which need not wait if its host answers another.
     pub dozing_request: Option<RequestKey>,
+    /// Those that it has cancelled.
+    pub withdrawn_requests: Vec<crate::Due>,
     /// What has shown this edit that the space has lost commits.
     pub rollback: Option<String>,
 }
@@ -200,6 +202,7 @@ impl Gathered {
             needs_referees,
             first_request,
             dozing_request,
+            withdrawn_requests,
             rollback,
         } = self;
         (*key_time, *outgoing_bytes, *accepted_bytes, *repeat_feed, *nudge, *applicant) = Default::default();
@@ -209,6 +212,7 @@ impl Gathered {
         if !outgoing.is_empty() {
             outgoing.clear();
         }
+        withdrawn_requests.clear();
         empty(sent);
         empty(items);
         empty(finished);

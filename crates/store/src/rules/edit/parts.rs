@@ -162,11 +162,12 @@ parts! {
         header ticked_at_mut: UnixMs = cold.schedule.ticked_at;
     }
     Requests {
-        calls failures, inbox, outcomes, programs, queue, quota, secrets;
+        calls failures, outcomes, programs, queue, quota, secrets;
         header request_floor_mut: UnixMs = cold.http.request_floor;
         header requests_mut: u64 = cold.http.requests;
         gathered dozing_request_mut: Option<RequestKey> = dozing_request;
         gathered first_request_mut: Option<RequestKey> = first_request;
+        gathered withdrawn_requests_mut: Vec<crate::Due> = withdrawn_requests;
     }
     Secrets {
         calls keys, quota;

@@ -12,27 +12,23 @@ use tidewell_model::hook::{Scheme, Signature};
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{HttpRequest, MaybeSecret};
 use tidewell_model::request::Secret;
+use tidewell_model::version::SIXTH;
 use tidewell_model::{Cause, ErrorCode, EventError, EventErrorCode, Leadership, Millis, Name, Seq, limits};
 
-use crate::format::rows::{PendingRequest, REQUESTS, RequestKey};
+use super::attempts::{LONGEST_BACKOFF, SHORT_BACKOFF, backoff, was_asked_to_wait};
+use super::streams::Sink;
+use crate::format::rows::{ATTEMPTS, Attempts, PendingRequest, REQUESTS, RequestKey};
 use crate::format::{Span, pair_in};
 use crate::part;
 use crate::problem::{Problem, Result};
 use crate::rules::{Edit, Growth};
-use crate::{Host, HttpJob, HttpTicket};
+use crate::{Due, Host, HttpJob, HttpTicket};
 
-const FIRST_BACKOFF: Millis = 250;
-const MAX_DOUBLINGS: u32 = 8;
-const LONGEST_BACKOFF: Millis = FIRST_BACKOFF << MAX_DOUBLINGS;
-/// A wait is longer than this only as a part of the time for which its request has been failing.
-pub const SHORT_BACKOFF: Millis = 8_000;
-const AGE_PER_BACKOFF: Millis = 8;
 const PUT_OFF_BY: Millis = 10_000;
 /// Bounds a look for due requests behind those whose wait may not be over.
 const MOST_PASSED_IN_A_DOUBT: usize = 256;
 /// Receivers refuse a signature for good if its time is five minutes off.
 const SIGNED_WITHIN: Millis = 120_000;
-const GIVE_UP_AFTER: Millis = 60 * 60 * 1_000;
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
 
 /// A request takes one from a budget, and another for each of this many bytes.
@@ -41,13 +37,21 @@ const BYTES_PER_STEP: usize = 4_096;
 /// Requests that have fallen due, and where and how soon to look for more.
 #[derive(Default)]
 pub struct DueRequests {
-    pub requests: Vec<(RequestKey, Host)>,
+    pub requests: Vec<Due>,
     pub cursor: RequestKey,
     pub next_in: Option<Millis>,
 }
 
 type Permitted<T> = std::result::Result<T, EventError>;
-type Moved = Vec<(RequestKey, Host)>;
+
+/// What has become of a request at its turn.
+pub enum Started {
+    Attempt(Box<HttpJob>, Option<Box<Sink>>),
+    /// Its secret URL now names this host.
+    Moved(Host),
+    /// It has ended, or been put off.
+    Not,
+}
 
 impl Edit<'_, part::Requests> {
     /// The seq and leadership name the request for good: they are in its idempotency key, and in the id of its failure.
@@ -55,74 +59,52 @@ impl Edit<'_, part::Requests> {
         &mut self,
         (seq, leadership): (Seq, Leadership),
         program: Name,
-        request: HttpRequest,
+        mut request: HttpRequest,
         hops: Hops,
         cause: Cause,
         attempt: u32,
-    ) {
-        let (now, queued_at) = (self.setting.now.wall, self.header.seq);
+    ) -> Result<()> {
         self.note_request((seq, leadership), &cause, &program, &request);
+        if self.setting.version >= SIXTH {
+            request.policy.get_or_insert_default();
+        }
+        let (key, since, queued_at) =
+            ((self.setting.now.wall, seq), self.setting.now.latest(), self.header.seq);
+        let pending = PendingRequest {
+            leadership,
+            program,
+            request,
+            hops,
+            attempt,
+            since,
+            tries: 0,
+            wait: 0,
+            queued_at,
+            cause,
+        };
+        self.take_key(key, &pending)?;
         *self.header.requests_mut() += 1;
-        self.schedule_request(
-            (now, seq),
-            &PendingRequest {
-                leadership,
-                program,
-                request,
-                hops,
-                attempt,
-                since: self.setting.now.latest(),
-                tries: 0,
-                wait: 0,
-                queued_at,
-                cause,
-            },
-        );
+        self.schedule_request(key, &pending);
+        Ok(())
     }
 
-    fn schedule_request(&mut self, key: RequestKey, pending: &PendingRequest) {
+    pub(super) fn schedule_request(&mut self, key: RequestKey, pending: &PendingRequest) {
         *self.header.request_floor_mut() = self.header.cold.http.request_floor.min(key.0);
         *self.gathered.first_request_mut() =
             Some(self.gathered.first_request.map_or(key, |first| first.min(key)));
         self.needing_no_room().put(&REQUESTS, &key, pending);
     }
 
-    pub(super) fn remove_request(&mut self, key: RequestKey, request: Option<&HttpRequest>) {
-        self.secrets().forget_carried(key.1, request);
+    /// `pending` is `None` if it cannot be read.
+    pub(super) fn remove_request(&mut self, key: RequestKey, pending: Option<&PendingRequest>) -> Result<()> {
+        self.secrets().forget_carried(key.1, pending.map(|it| &it.request));
         *self.header.requests_mut() = self.header.cold.http.requests.saturating_sub(1);
         // An answer that has come is taken, or its request would be made again.
         self.needing_no_room().delete(&REQUESTS, &key);
-    }
-
-    /// For an operator. A program that awaits the reply gets an error. An attempt under way may still arrive.
-    pub(in crate::rules) fn cancel_request(&mut self, id: &EventId) -> Result<Seq> {
-        let (space, mut found) = (self.space(), None);
-        self.stored.scan(
-            &REQUESTS,
-            &Span::all().from(&self.header.cold.http.request_floor),
-            |key, row| {
-                let is_it = |key: &RequestKey| matches!(id, EventId::Local { seq, .. } if *seq == key.1);
-                if let Some(key) = pair_in(key).filter(is_it) {
-                    found = Some((key, REQUESTS.decode(row)?));
-                }
-                Ok(found.is_none())
-            },
-        )?;
-        let (key, pending) = found
-            .filter(|(key, it)| {
-                *id == EventId::Local { space: space.clone(), seq: key.1, leadership: it.leadership }
-            })
-            .ok_or_else(|| Problem::not_found(format!("the space has no pending request \"{id}\"")))?;
-        self.remove_request(key, Some(&pending.request));
-        let error =
-            Box::new(EventError::new(EventErrorCode::Undeliverable, "an operator cancelled the request"));
-        self.failures().conclude_retry(key.1, &pending, Err(error.clone()))?;
-        if let Some(reply_to) = pending.request.reply_to.clone()
-            && !self.is_orphan(key, &pending)?
-        {
-            self.inbox().accept_reply(pending.hops, pending.cause, pending.program, reply_to, &Err(error))?;
+        if pending.is_none_or(|it| it.request.policy.is_some()) {
+            self.delete(&ATTEMPTS, &key.1);
         }
-        Ok(self.next_seq())
+        pending.map_or(Ok(()), |pending| self.move_key(key, None, pending))
     }
 
     /// Finds the requests that are due and not `known`, as far as `budget` goes. All before `cursor` are known.
@@ -163,7 +145,7 @@ impl Edit<'_, part::Requests> {
                 return Ok(false);
             }
             budget = budget.saturating_sub(1 + row.len() / BYTES_PER_STEP);
-            found.push((key, pending.map(|pending| pending.request.url)));
+            found.push((Due::new(key, Host::default(), pending.as_ref()), pending.map(|it| it.request.url)));
             Ok(true)
         })?;
         if let Some(&key) = in_doubt.first() {
@@ -171,9 +153,10 @@ impl Edit<'_, part::Requests> {
         }
         let floor = first.iter().chain(known.first()).min();
         *self.header.request_floor_mut() = floor.map_or(self.header.cold.http.request_floor, |key| key.0);
-        for (key, url) in found {
+        for (request, url) in found {
             // Whatever is wrong with one is dealt with when it is started.
-            due.requests.push((key, url.and_then(|url| self.host_of(&url)).unwrap_or_default()));
+            due.requests
+                .push(Due { host: url.and_then(|url| self.host_of(&url)).unwrap_or_default(), ..request });
         }
         Ok(due)
     }
@@ -185,60 +168,70 @@ impl Edit<'_, part::Requests> {
         }
     }
 
-    /// Prepares an attempt at each of these that is still to be made, but for those whose secret URL now names another host.
+    /// Prepares an attempt at each of these that is still to be made.
     pub fn start_requests(
         &mut self,
         host: Host,
         keys: &[RequestKey],
         led_for: Millis,
         interrupted: &BTreeSet<RequestKey>,
-    ) -> Result<(Vec<HttpJob>, Moved)> {
-        let (mut jobs, mut moved) = (Vec::new(), Vec::new());
+    ) -> Result<Vec<Started>> {
         if self.header.is_being_deleted() {
-            return Ok((jobs, moved));
+            return Ok(Vec::new());
         }
         self.needing_no_room();
-        for &key in keys {
-            let pending = match self.stored.get(&REQUESTS, &key) {
-                Err(Problem::Malformed(kind)) => {
-                    self.remove_request(key, None);
-                    self.outcomes().report_loss(kind).map(|()| None)?
-                }
-                row => row?,
-            };
-            let Some(pending) = pending else { continue };
-            let may_have_begun = pending.leadership != self.setting.leadership || interrupted.contains(&key);
-            if may_have_begun && let wait @ 1.. = self.wait_after_takeover(key, &pending, led_for) {
-                self.delete(&REQUESTS, &key);
-                self.schedule_request((self.setting.now.wall + wait, key.1), &pending);
-                continue;
+        keys.iter().map(|key| self.start_request(host, *key, led_for, interrupted.contains(key))).collect()
+    }
+
+    fn start_request(
+        &mut self,
+        host: Host,
+        key: RequestKey,
+        led_for: Millis,
+        was_interrupted: bool,
+    ) -> Result<Started> {
+        let not = |()| Started::Not;
+        let pending = match self.stored.get(&REQUESTS, &key) {
+            Err(Problem::Malformed(kind)) => {
+                self.remove_request(key, None)?;
+                return self.outcomes().report_loss(kind).map(not);
             }
-            if pending.request.reply_to.is_some() {
-                // Otherwise it would be sent again and again, for an answer that is refused.
-                self.check_events_can_be_timed()?;
-                if !self.quota().has_room_for(Growth::Arrival)?
-                    || self.quota().answer_must_wait(&pending.program)?
-                {
-                    self.put_off(key, pending);
-                    continue;
-                }
-            }
-            if let Some(now) = self.host_of(&pending.request.url).filter(|&now| now != host) {
-                moved.push((key, now));
-                continue;
-            }
-            if pending.request.sign.is_some() && self.setting.now.doubt.is_disputed_beyond(SIGNED_WITHIN) {
-                self.put_off(key, pending);
-                continue;
-            }
-            match self.prepare(host, key, &pending) {
-                Ok(Ok(job)) => jobs.push(job),
-                Ok(Err(forbidden)) => self.fail_request(key, pending, forbidden)?,
-                Err(Problem::NoKey(_)) => self.put_off(key, pending),
-                Err(problem) => self.give_up_unless_disk_failed(key, pending, problem)?,
+            row => row?,
+        };
+        let Some(pending) = pending else { return Ok(Started::Not) };
+        let attempts = self.attempts_of(key.1, &pending)?;
+        let may_have_begun =
+            attempts.is_open && (pending.leadership != self.setting.leadership || was_interrupted);
+        if may_have_begun && let wait @ 1.. = self.wait_after_takeover(key, &pending, led_for) {
+            return self.move_request(key, self.setting.now.wall + wait, &pending).map(not);
+        }
+        if pending.request.reply_to.is_some() {
+            // Otherwise it would be sent again and again, for an answer that is refused.
+            self.check_events_can_be_timed()?;
+            if !self.quota().has_room_for(Growth::Arrival)?
+                || self.quota().answer_must_wait(&pending.program)?
+            {
+                return self.put_off(key, pending).map(not);
             }
         }
-        Ok((jobs, moved))
+        if let Some(cause) = self.end_of_retries(&pending, &attempts) {
+            return self.give_up_request(key, pending, cause).map(not);
+        }
+        if let Some(now) = self.host_of(&pending.request.url).filter(|&now| now != host) {
+            return Ok(Started::Moved(now));
+        }
+        if pending.request.sign.is_some() && self.setting.now.doubt.is_disputed_beyond(SIGNED_WITHIN) {
+            return self.put_off(key, pending).map(not);
+        }
+        match self.prepare(host, key, &pending, attempts) {
+            Ok(Ok(job)) => {
+                let sink = Sink::of(key.1, &pending, job.ticket.attempt).map(Box::new);
+                Ok(Started::Attempt(job.into(), sink))
+            }
+            Ok(Err(forbidden)) => self.fail_request(key, pending, forbidden).map(not),
+            Err(Problem::NoKey(_)) => self.put_off(key, pending).map(not),
+            Err(problem) => self.give_up_unless_disk_failed(key, pending, problem).map(not),
+        }
     }
 
     /// One that was due under the former leader may have had an attempt, which counts as failed at the takeover.
@@ -252,6 +245,7 @@ impl Edit<'_, part::Requests> {
         host: Host,
         key: RequestKey,
         pending: &PendingRequest,
+        attempts: Attempts,
     ) -> Result<Permitted<HttpJob>> {
         let is_granted = match self.is_granted(key, pending)? {
             Ok(is_granted) => is_granted,
@@ -286,9 +280,18 @@ impl Edit<'_, part::Requests> {
         }
         let (secrets, has_reply) =
             (self.secrets().record_carried(key.1, secrets)?, request.reply_to.is_some());
-        let ticket = HttpTicket { space: self.space().clone(), host, key, has_reply, secrets };
+        let ticket = HttpTicket {
+            space: self.space().clone(),
+            host,
+            key,
+            attempt: self.begin_attempt(key.1, pending, attempts),
+            has_reply,
+            is_limited: request.policy().limit.is_some(),
+            is_streamed: request.policy().stream_to.is_some() && !self.is_withheld(key, pending),
+            secrets,
+        };
         let (method, body) = (request.method.clone(), request.body.clone());
-        let step = self.step_of_attempt(id, pending, (pending.tries + 1, key.0));
+        let step = self.step_of_attempt(id, pending, (ticket.attempt, key.0));
         Ok(Ok(HttpJob { step, ticket, method, url, headers, body, timeout: request.timeout, is_granted }))
     }
 
@@ -324,57 +327,21 @@ impl Edit<'_, part::Requests> {
         Ok(checked.map(|()| true).map_err(Into::into))
     }
 
-    /// `asked` is how long the server wants to be left alone, if it has said that it gets too many.
-    pub(super) fn retry_request(
-        &mut self,
-        key: RequestKey,
-        mut pending: PendingRequest,
-        cause: &str,
-        asked: Option<Millis>,
-    ) -> Result<()> {
-        let (may_wake, asked) = (asked.is_none(), asked.unwrap_or(0));
-        if asked > GIVE_UP_AFTER {
-            let cause =
-                format!("{cause}, and asked for a wait of {} s, which is over an hour", asked / 1_000);
-            return self.give_up_request(key, pending, cause);
-        }
-        // It may be from a doubt, in which some clock was far ahead.
-        pending.since = pending.since.min(self.setting.now.latest());
-        let longest =
-            SHORT_BACKOFF.max(self.setting.now.wall.saturating_sub(pending.since) / AGE_PER_BACKOFF);
-        // Its last attempt comes once the hour has surely passed.
-        let left = (pending.since + GIVE_UP_AFTER).saturating_sub(self.setting.now.floor());
-        let longest = if left > 0 { longest.min(left) } else { longest };
-        pending.wait = asked.max(longest.min(backoff(&pending)));
-        let due = self.setting.now.wall + pending.wait;
-        // The count of tries keeps a jump of the wall clock from ending them early.
-        if pending.tries > MAX_DOUBLINGS && left == 0 {
-            return self.give_up_request(
-                key,
-                pending,
-                format!("no attempt succeeded within an hour: {cause}"),
-            );
-        }
-        *self.gathered.dozing_request_mut() =
-            (may_wake && pending.wait > SHORT_BACKOFF).then_some((due, key.1));
-        pending.tries += 1;
-        self.delete(&REQUESTS, &key);
-        self.schedule_request((due, key.1), &pending);
-        Ok(())
-    }
-
     /// A store that has the wrong secret, or does not know the time, must lose nothing. So this time does not count.
-    fn put_off(&mut self, key: RequestKey, pending: PendingRequest) {
+    fn put_off(&mut self, key: RequestKey, pending: PendingRequest) -> Result<()> {
         let (now, since) = (self.setting.now.wall, self.setting.now.latest());
-        self.delete(&REQUESTS, &key);
-        self.schedule_request((now + PUT_OFF_BY, key.1), &PendingRequest { since, ..pending });
+        self.move_request(key, now + PUT_OFF_BY, &PendingRequest { since, ..pending })
     }
 
     /// Whether its program has been removed, even if another has taken the name since.
     pub(super) fn is_orphan(&mut self, key: RequestKey, pending: &PendingRequest) -> Result<bool> {
-        match self.program(&pending.program) {
+        self.has_been_removed(&pending.program, pending.queued_at.max(key.1))
+    }
+
+    pub(super) fn has_been_removed(&mut self, program: &Name, since: Seq) -> Result<bool> {
+        match self.program(program) {
             Err(Problem::Malformed(_)) => Ok(false),
-            row => Ok(row?.is_none_or(|row| row.since > pending.queued_at.max(key.1))),
+            row => Ok(row?.is_none_or(|row| row.since > since)),
         }
     }
 
@@ -408,22 +375,12 @@ impl Edit<'_, part::Requests> {
         if self.is_orphan(key, &pending)? {
             pending.request.reply_to = None;
         }
-        let (reply_to, program, hops, cause) =
-            (pending.request.reply_to.clone(), pending.program.clone(), pending.hops, pending.cause.clone());
-        self.remove_request(key, Some(&pending.request));
-        self.failures().list_failed_request(key.1, pending, error.clone());
-        let Some(reply_to) = reply_to else { return Ok(()) };
-        self.inbox().accept_reply(hops, cause, program, reply_to, &Err(Box::new(error)))
+        let attempts = self.attempts_of(key.1, &pending)?;
+        let reply = self.error_reply(key, &pending, &attempts, &error);
+        self.remove_request(key, Some(&pending))?;
+        self.failures().list_failed_request(key.1, pending, error);
+        reply.map_or(Ok(()), |reply| self.tell(reply))
     }
-}
-
-/// Whether its server has asked for more than the last backoff.
-fn was_asked_to_wait(pending: &PendingRequest) -> bool {
-    pending.wait > FIRST_BACKOFF << pending.tries.saturating_sub(1).min(MAX_DOUBLINGS)
-}
-
-fn backoff(pending: &PendingRequest) -> Millis {
-    FIRST_BACKOFF << pending.tries.min(MAX_DOUBLINGS)
 }
 
 fn head_too_large() -> Problem {

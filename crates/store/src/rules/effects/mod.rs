@@ -1,6 +1,7 @@
 //! A handler's effects: `timers`, `held_timers`, `cancels`, `stamps`, `old_doubts`, `outbox`, `own_sends`, `deliver` and
-//! `farewells` for sends, and `http`, `responses` and `secrets` for requests.
+//! `farewells` for sends, and `http`, `attempts`, `responses`, `streams`, `request_keys` and `secrets` for requests.
 
+pub mod attempts;
 mod cancels;
 pub(super) mod dates;
 mod deliver;
@@ -9,9 +10,11 @@ mod held_timers;
 pub mod http;
 pub mod outbox;
 pub mod own_sends;
+mod request_keys;
 mod responses;
 pub mod secrets;
 mod set_aside;
 mod stamps;
+pub mod streams;
 mod successors;
 mod timers;

@@ -4,13 +4,14 @@ use std::time::UNIX_EPOCH;
 
 use jiff::fmt::rfc2822::DateTimeParser;
 use serde::Serialize;
-use tidewell_model::event::Source;
+use tidewell_model::event::{Event, Source};
+use tidewell_model::hops::Hops;
 use tidewell_model::ids::excerpt;
-use tidewell_model::outbox::MaybeSecret;
-use tidewell_model::{EventError, EventErrorCode, Json, Millis, UnixMs};
+use tidewell_model::outbox::{MaybeSecret, Policy};
+use tidewell_model::{Cause, EventError, EventErrorCode, Json, Millis, Name, UnixMs};
 
 use super::secrets::has_secret;
-use crate::format::rows::{PendingRequest, REQUESTS, RequestKey};
+use crate::format::rows::{Attempts, PendingRequest, REQUESTS, RequestKey};
 use crate::http::is_worth_repeating;
 use crate::http_answer::Shown;
 use crate::part;
@@ -20,10 +21,22 @@ use crate::{HttpAnswer, HttpBody, HttpResult};
 
 impl Edit<'_, part::Requests> {
     /// Records how an attempt ended, unless another's end has been recorded first. False if the request is still due, as it was.
-    pub fn finish_request(&mut self, HttpAnswer { ticket, result, shown }: HttpAnswer) -> Result<bool> {
+    pub fn finish_request(&mut self, answer: HttpAnswer) -> Result<bool> {
+        let HttpAnswer { ticket, result, shown, has_left } = answer;
         let (key, is_sent) = (ticket.key, result != HttpResult::Unsent);
         let pending = self.stored.get(&REQUESTS, &key)?.filter(|_| !self.header.is_being_deleted());
         let Some(pending) = pending else { return Ok(true) };
+        let mut attempts = self.attempts_of(key.1, &pending)?;
+        if pending.request.policy.is_none() || attempts.is_open && attempts.begun == ticket.attempt {
+            attempts.is_open = false;
+            attempts.begun = attempts.begun.saturating_sub((!is_sent).into());
+            attempts.may_have_arrived = attempts.may_have_arrived.saturating_sub((!has_left).into());
+            self.record_attempts(key.1, &pending, &attempts);
+        } else if !matches!(result, HttpResult::Response { status, body: HttpBody::Text(_), .. } if !is_worth_repeating(status))
+        {
+            // A later attempt has begun, whose end counts unless this one has a whole answer.
+            return Ok(true);
+        }
         match self.has_carried_only(key.1, &pending.request, &ticket.secrets) {
             Ok(true) => self.take_result(key, pending, result, shown).map(|()| is_sent),
             // A later attempt has carried a value that this answer may quote.
@@ -66,9 +79,7 @@ impl Edit<'_, part::Requests> {
             let asked = retry_after(&headers, self.setting.now.wall).or((status == 429).then_some(0));
             return self.retry_request(key, pending, &answered(), asked);
         }
-        // A lost commit may have recorded another value, which an attempt has carried and this answer quotes.
-        let withheld =
-            has_secret(&pending.request) && self.may_have_lost_commits_after(pending.queued_at.max(key.1));
+        let withheld = self.is_withheld(key, &pending);
         let shown = if withheld { Shown::default() } else { shown };
         match (pending.request.reply_to.is_some(), body) {
             (true, HttpBody::CutOff(message)) => {
@@ -79,11 +90,13 @@ impl Edit<'_, part::Requests> {
                 self.give_up_request(key, pending, format!("{}, with a body {fault}", answered()))
             }
             (true, _) => {
-                self.remove_request(key, Some(&pending.request));
-                self.answer_request(key, &pending, Reply { context: None, status, withheld, shown })
+                let has_policy = *pending.request.policy() != Policy::default();
+                let attempts = Some(self.attempts_of(key.1, &pending)?.begun).filter(|_| has_policy);
+                self.remove_request(key, Some(&pending))?;
+                self.answer_request(key, &pending, Reply { context: None, status, attempts, withheld, shown })
             }
             (false, _) if (200..300).contains(&status) => {
-                self.remove_request(key, Some(&pending.request));
+                self.remove_request(key, Some(&pending))?;
                 self.failures().conclude_retry(key.1, &pending, Ok(Json::of(&())))
             }
             // The record of what it carried before has ended with its first failure.
@@ -102,12 +115,45 @@ impl Edit<'_, part::Requests> {
         }
     }
 
+    /// A lost commit may have recorded another value of a secret, which an attempt has carried and an answer quotes.
+    pub(super) fn is_withheld(&self, key: RequestKey, pending: &PendingRequest) -> bool {
+        has_secret(&pending.request) && self.may_have_lost_commits_after(pending.queued_at.max(key.1))
+    }
+
+    /// `None` if it awaits none.
+    pub(super) fn error_reply(
+        &self,
+        key: RequestKey,
+        pending: &PendingRequest,
+        attempts: &Attempts,
+        error: &EventError,
+    ) -> Option<Told> {
+        Told::reply(pending, |context| {
+            Json::of(&ErrorReply {
+                context,
+                error: error.to_json(),
+                attempts: attempts.begun,
+                // A lost commit may have begun an attempt.
+                may_have_arrived: attempts.may_have_arrived > 0
+                    || self.may_have_lost_commits_after(pending.queued_at.max(key.1)),
+            })
+        })
+    }
+
+    pub(super) fn event_of(&mut self, Told { program, stream, payload, hops, cause }: Told) -> Event {
+        Event { hops, cause, ..self.new_event(program, stream.as_str().into(), payload, Source::Reply) }
+    }
+
+    pub(super) fn tell(&mut self, told: Told) -> Result<()> {
+        let event = self.event_of(told);
+        self.queue().accept(event)
+    }
+
     fn answer_request(&mut self, key: RequestKey, pending: &PendingRequest, reply: Reply<'_>) -> Result<()> {
-        let Some(reply_to) = &pending.request.reply_to else { return Ok(()) };
-        let payload = Json::of(&Reply { context: reply_to.context.as_ref(), ..reply });
-        let mut event =
-            self.new_event(pending.program.clone(), reply_to.stream.as_str().into(), payload, Source::Reply);
-        (event.hops, event.cause) = (pending.hops, pending.cause.clone());
+        let Some(told) = Told::reply(pending, |context| Json::of(&Reply { context, ..reply })) else {
+            return Ok(());
+        };
+        let event = self.event_of(told);
         if self.is_orphan(key, pending)? {
             let message =
                 format!("the program {:?} was removed before its request was answered", pending.program);
@@ -119,11 +165,41 @@ impl Edit<'_, part::Requests> {
     }
 }
 
+/// A reply or a part, for the program that has made the request.
+pub(super) struct Told {
+    pub program: Name,
+    pub stream: Name,
+    pub payload: Json,
+    pub hops: Hops,
+    pub cause: Cause,
+}
+
+impl Told {
+    fn reply(pending: &PendingRequest, with_context: impl FnOnce(Option<&Json>) -> Json) -> Option<Self> {
+        let PendingRequest { program, request, hops, cause, .. } = pending;
+        let reply_to = request.reply_to.as_ref()?;
+        let (stream, payload) = (reply_to.stream.clone(), with_context(reply_to.context.as_ref()));
+        Some(Self { program: program.clone(), stream, payload, hops: *hops, cause: cause.clone() })
+    }
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+struct ErrorReply<'a> {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    context: Option<&'a Json>,
+    error: Json,
+    attempts: u32,
+    may_have_arrived: bool,
+}
+
 #[derive(Serialize)]
 struct Reply<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     context: Option<&'a Json>,
     status: u16,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    attempts: Option<u32>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     withheld: bool,
     #[serde(flatten)]

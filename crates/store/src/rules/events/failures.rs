@@ -408,7 +408,7 @@ impl Edit<'_, part::Failures> {
                     Hops::NONE,
                     cause.clone(),
                     attempt,
-                );
+                )?;
                 let seq = self.next_seq();
                 self.outcomes().begin_retry(&id, seq, None, cause);
                 seq

@@ -212,7 +212,10 @@ impl Edit<'_, part::Waves> {
                 )
             }
             Effect::KeepSeed(_) => Ok(()),
-            Effect::Cancel { key } => self.timers().cancel_timer(cause, key),
+            Effect::Cancel { key } => {
+                self.requests().cancel_by_key(sender, key)?;
+                self.timers().cancel_timer(cause, key)
+            }
             Effect::Request(request) => {
                 let id = (self.next_seq(), self.setting.leadership);
                 self.requests().add_request(
@@ -222,8 +225,7 @@ impl Edit<'_, part::Waves> {
                     cause.hops.through_send(),
                     cause.as_cause(),
                     1,
-                );
-                Ok(())
+                )
             }
         }
     }

@@ -10,8 +10,8 @@ use tidewell_model::storage::{Scan, Table};
 
 use super::accounts::{Accounts, Books};
 use crate::format::rows::{
-    CHANGES, DEFERRED_CHANGES, DEFERRED_TRIGGERS, DEFERRED_TURNS, LOGS, OUTBOX, OVERDRAWN, REQUESTS, SIZE,
-    Size,
+    ATTEMPTS, CHANGES, DEFERRED_CHANGES, DEFERRED_TRIGGERS, DEFERRED_TURNS, LOGS, OUTBOX, OVERDRAWN,
+    REQUEST_KEYS, REQUESTS, SIZE, Size,
 };
 use crate::format::usage::is_usage;
 use crate::format::{successor, tables_of};
@@ -192,8 +192,10 @@ impl Edit<'_, part::Quota> {
                     let deferred = (DEFERRED_CHANGES.own_key(table, own_key))
                         .or(DEFERRED_TURNS.own_key(table, own_key))
                         .or(DEFERRED_TRIGGERS.own_key(table, own_key));
-                    let waits =
-                        OUTBOX.own_key(table, own_key).or(REQUESTS.own_key(table, own_key)).or(deferred);
+                    let request = (REQUESTS.own_key(table, own_key))
+                        .or(ATTEMPTS.own_key(table, own_key))
+                        .or(REQUEST_KEYS.own_key(table, own_key));
+                    let waits = OUTBOX.own_key(table, own_key).or(request).or(deferred);
                     let bytes = if is_free { 0 } else { (key.len() + row.len()) as u64 };
                     count.bytes += bytes;
                     count.waiting += waits.map_or(0, |_| bytes);

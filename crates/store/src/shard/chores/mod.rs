@@ -147,6 +147,7 @@ impl Shard {
             || self.spaces.intake().unread.is_some()
             || !self.chores.inquiries.is_empty()
             || self.drain.has_deadline_by(now.mono + span)
+            || self.outbound.has_deadline_within(now, span)
             || self.waiting.any_may_lapse()
             || self.life.has_deletion_under_way()
             || self.quota.counts.any_is_due_by(now.mono + span)

@@ -201,6 +201,8 @@ impl Shard {
         self.channels.push(space, header, &gathered.values, context.now.mono, held);
         held.extend(gathered.rollback.take().map(|evidence| Action::ReportRollback(space.clone(), evidence)));
 
+        held.extend(gathered.withdrawn_requests.iter().filter_map(|due| self.outbound.withdraw(space, due)));
+
         let is_first = resident.open.is_none();
         let edit = open.note(&mut resident.open, (space, place), &before, bytes);
         edit.has_changed |= has_changed;

@@ -14,7 +14,7 @@ use super::write_barrier::Reason;
 use crate::context::Asker;
 use crate::serve::key_of_cut;
 use crate::shard::Shard;
-use crate::{Action, Context, HttpAnswer};
+use crate::{Action, Context, HttpNews};
 
 #[derive(Debug, Default)]
 pub(in crate::shard) struct CutHold {
@@ -23,7 +23,7 @@ pub(in crate::shard) struct CutHold {
     /// Their rows are not kept, and are sent again: all at once they could outgrow a log entry.
     pub deliveries: Vec<Asker>,
     /// To programs' requests.
-    pub answers: Vec<HttpAnswer>,
+    pub answers: Vec<HttpNews>,
 }
 
 impl CutHold {

@@ -19,7 +19,7 @@ use self::turns::Turns;
 use self::write_barrier::WriteBarrier;
 use super::Shard;
 use crate::context::Asker;
-use crate::{Context, HttpAnswer};
+use crate::{Context, HttpNews};
 
 #[derive(Debug, Default)]
 pub(super) struct WaitingWrites {
@@ -43,7 +43,7 @@ impl WaitingWrites {
     }
 
     /// During a backup's cut, it keeps the answer until that ends.
-    pub fn unless_cut(&mut self, answer: HttpAnswer) -> Option<HttpAnswer> {
+    pub fn unless_cut(&mut self, answer: HttpNews) -> Option<HttpNews> {
         if !self.holds.is_on() {
             return Some(answer);
         }

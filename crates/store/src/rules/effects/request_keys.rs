@@ -1,0 +1,100 @@
+//! Cancelling requests: by their keys for programs, and by their ids for operators. One that awaits a reply gets an error.
+
+use tidewell_model::event::EventId;
+use tidewell_model::{EventError, EventErrorCode, Name, Seq, Text, mark};
+
+use crate::format::rows::{PendingRequest, REQUEST_KEYS, REQUESTS, RequestKey};
+use crate::format::{Span, pair_in};
+use crate::problem::{Problem, Result, absent_if_malformed};
+use crate::rules::Edit;
+use crate::{Due, Host, part};
+
+impl Edit<'_, part::Requests> {
+    /// For a request that is being added. The retry of a failure takes its key from no later request.
+    pub(super) fn take_key(&mut self, place: RequestKey, pending: &PendingRequest) -> Result<()> {
+        let Some(key) = &pending.request.policy().key else { return Ok(()) };
+        let name = (pending.program.clone(), key.clone());
+        if pending.attempt == 1 {
+            self.cancel_keyed(
+                &pending.program,
+                key,
+                "a later request with its key has replaced the request",
+            )?;
+        } else if absent_if_malformed(self.get(&REQUEST_KEYS, &name))?.is_some() {
+            return Ok(());
+        }
+        self.put(&REQUEST_KEYS, &name, &place);
+        Ok(())
+    }
+
+    /// Has its key follow a request, unless another has taken that.
+    pub(super) fn move_key(
+        &mut self,
+        from: RequestKey,
+        to: Option<RequestKey>,
+        pending: &PendingRequest,
+    ) -> Result<()> {
+        let Some(key) = &pending.request.policy().key else { return Ok(()) };
+        let name = (pending.program.clone(), key.clone());
+        if absent_if_malformed(self.get(&REQUEST_KEYS, &name))?.is_none_or(|place| place == from) {
+            self.write(&REQUEST_KEYS, &name, to.as_ref());
+        }
+        Ok(())
+    }
+
+    pub(in crate::rules) fn cancel_by_key(&mut self, program: &Name, key: &Text) -> Result<()> {
+        self.cancel_keyed(program, key, "the program cancelled the request")
+    }
+
+    fn cancel_keyed(&mut self, program: &Name, key: &Text, message: &str) -> Result<()> {
+        if self.header.cold.http.requests == 0 {
+            return Ok(());
+        }
+        let name = (program.clone(), key.clone());
+        let Some(place) = absent_if_malformed(self.get(&REQUEST_KEYS, &name))? else { return Ok(()) };
+        self.delete(&REQUEST_KEYS, &name);
+        // A removed program's requests go on, whatever its successor does.
+        if let Some(pending) = absent_if_malformed(self.get(&REQUESTS, &place))?
+            && !self.is_orphan(place, &pending)?
+        {
+            mark!("a program cancels a request");
+            self.withdraw(place, pending, EventError::new(EventErrorCode::Cancelled, message))?;
+        }
+        Ok(())
+    }
+
+    pub(in crate::rules) fn cancel_request(&mut self, id: &EventId) -> Result<Seq> {
+        let (space, mut found) = (self.space(), None);
+        self.stored.scan(
+            &REQUESTS,
+            &Span::all().from(&self.header.cold.http.request_floor),
+            |key, row| {
+                let is_it = |key: &RequestKey| matches!(id, EventId::Local { seq, .. } if *seq == key.1);
+                if let Some(key) = pair_in(key).filter(is_it) {
+                    found = Some((key, REQUESTS.decode(row)?));
+                }
+                Ok(found.is_none())
+            },
+        )?;
+        let (key, pending) = found
+            .filter(|(key, it)| {
+                *id == EventId::Local { space: space.clone(), seq: key.1, leadership: it.leadership }
+            })
+            .ok_or_else(|| Problem::not_found(format!("the space has no pending request \"{id}\"")))?;
+        let error = EventError::new(EventErrorCode::Undeliverable, "an operator cancelled the request");
+        self.withdraw(key, pending, error)?;
+        Ok(self.next_seq())
+    }
+
+    /// An attempt under way is broken off, but may still arrive.
+    fn withdraw(&mut self, key: RequestKey, pending: PendingRequest, error: EventError) -> Result<()> {
+        let attempts = self.attempts_of(key.1, &pending)?;
+        self.remove_request(key, Some(&pending))?;
+        self.gathered.withdrawn_requests_mut().push(Due::new(key, Host::default(), Some(&pending)));
+        self.failures().conclude_retry(key.1, &pending, Err(Box::new(error.clone())))?;
+        if self.is_orphan(key, &pending)? {
+            return Ok(());
+        }
+        self.error_reply(key, &pending, &attempts, &error).map_or(Ok(()), |reply| self.tell(reply))
+    }
+}

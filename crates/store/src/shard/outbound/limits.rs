@@ -1,0 +1,170 @@
+//! The limits that programs give their requests. A request that is due waits here until its limit leaves room.
+//!
+//! It counts against `atOnce` from then until its attempt has ended, and against the rate until a window after the attempt
+//! has left the machine. So no delay in between, such as a slow commit or connection, makes attempts leave any faster.
+//!
+//! Nothing of this is stored. A new leader takes each limit for used up when it begins.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use tidewell_model::outbox::{Limit, Rate};
+use tidewell_model::{Millis, Name, Seq, mark};
+
+use crate::format::rows::RequestKey;
+use crate::{Due, LimitName};
+
+/// By so long after a new leader has begun, the former has noticed, and broken its attempts off.
+const FORMER_LEADER_STOPS: Millis = 1_500;
+/// Attempts are spread evenly, but for those that a late look finds overdue by up to this.
+const CATCH_UP_MICROS: u64 = 50_000;
+
+type Id = (Name, LimitName);
+
+#[derive(Debug)]
+pub struct Limits {
+    /// When this leader began, unless there can have been no other.
+    took_over_at: Option<Millis>,
+    gates: BTreeMap<Id, Gate>,
+    /// When each may let a request through, or be forgotten.
+    looks: BTreeSet<(Millis, Id)>,
+}
+
+#[derive(Debug, Default)]
+struct Gate {
+    /// The oldest comes first, so a retry does not wait behind later requests.
+    waiting: BTreeMap<Seq, Due>,
+    /// Those that have been let through, and those of them that have yet to leave.
+    passed: u32,
+    unsent: BTreeSet<RequestKey>,
+    left_at: VecDeque<Millis>,
+    longest_window: Millis,
+    next_micros: u64,
+    look_at: Option<Millis>,
+}
+
+fn spacing_micros(limit: &Limit) -> u64 {
+    limit.rate.map_or(0, |Rate { count, window }| window * 1_000 / u64::from(count))
+}
+
+impl Gate {
+    /// When the first that waits may pass. `None` if that takes news of an attempt.
+    fn opens_at(&self, took_over_at: Option<Millis>) -> Option<Millis> {
+        let (_, limit) = self.waiting.values().next()?.limit.as_deref()?;
+        if limit.at_once.is_some_and(|most| self.passed >= most) {
+            return None;
+        }
+        let window = limit.rate.map_or(0, |rate| rate.window);
+        let inherited = took_over_at.map_or(0, |at| at + FORMER_LEADER_STOPS + window);
+        let Some(rate) = limit.rate else { return Some(inherited) };
+        let others = (rate.count as usize).checked_sub(self.unsent.len() + 1)?;
+        let freed = self.left_at.iter().nth_back(others).map_or(0, |at| at + window);
+        Some(inherited.max(freed).max(self.next_micros.div_ceil(1_000)))
+    }
+
+    fn forgotten_at(&self) -> Option<Millis> {
+        let is_idle = self.waiting.is_empty() && self.passed == 0;
+        is_idle.then(|| self.left_at.back().map_or(0, |at| at + self.longest_window))
+    }
+
+    fn let_through(&mut self, now: Millis) -> Option<Due> {
+        let (_, due) = self.waiting.pop_first()?;
+        let (_, limit) = due.limit.as_deref()?;
+        self.passed += 1;
+        self.unsent.insert(due.key);
+        self.longest_window = self.longest_window.max(limit.rate.map_or(0, |rate| rate.window));
+        let overdue_from =
+            (now * 1_000).saturating_sub(if self.next_micros > 0 { CATCH_UP_MICROS } else { 0 });
+        self.next_micros = self.next_micros.max(overdue_from) + spacing_micros(limit);
+        Some(due)
+    }
+
+    fn note_leaving(&mut self, key: RequestKey, now: Millis) {
+        if self.unsent.remove(&key) {
+            while self.left_at.pop_front_if(|at| *at + self.longest_window <= now).is_some() {}
+            self.left_at.push_back(now);
+        }
+    }
+}
+
+impl Limits {
+    pub fn new(took_over_at: Option<Millis>) -> Self {
+        Self { took_over_at, gates: BTreeMap::new(), looks: BTreeSet::new() }
+    }
+
+    fn change<T>(&mut self, id: Id, change: impl FnOnce(&mut Gate) -> T) -> T {
+        let gate = self.gates.entry(id.clone()).or_default();
+        let value = change(gate);
+        let look_at = gate.opens_at(self.took_over_at).or(gate.forgotten_at());
+        if let before = std::mem::replace(&mut gate.look_at, look_at)
+            && before != look_at
+        {
+            before.inspect(|&at| _ = self.looks.remove(&(at, id.clone())));
+            self.looks.extend(look_at.map(|at| (at, id)));
+        }
+        value
+    }
+
+    /// Does nothing for a request without a limit.
+    fn change_gate_of<T>(
+        &mut self,
+        space: &Name,
+        due: &Due,
+        change: impl FnOnce(&mut Gate) -> T,
+    ) -> Option<T> {
+        Some(self.change((space.clone(), due.limit.as_deref()?.0.clone()), change))
+    }
+
+    /// Gives it back if it has no limit.
+    pub fn hold(&mut self, space: &Name, due: Due) -> Option<Due> {
+        let Some((name, _)) = due.limit.as_deref() else { return Some(due) };
+        self.change((space.clone(), name.clone()), |gate| gate.waiting.insert(due.key.1, due));
+        None
+    }
+
+    /// Each must be [released](Self::release).
+    pub fn next_through(&mut self, now: Millis) -> Option<(Name, Due)> {
+        loop {
+            let (at, id) = self.looks.first().filter(|(at, _)| *at <= now)?.clone();
+            if self.gates[&id].forgotten_at().is_none() {
+                mark!("a request passes its limit");
+                return Some((id.0.clone(), self.change(id, |gate| gate.let_through(now))?));
+            }
+            self.gates.remove(&id);
+            self.looks.remove(&(at, id));
+        }
+    }
+
+    pub fn on_left(&mut self, space: &Name, due: &Due, now: Millis) {
+        self.change_gate_of(space, due, |gate| gate.note_leaving(due.key, now));
+    }
+
+    /// `ended_at` is `None` if no attempt was made, and the request has used up nothing.
+    pub fn release(&mut self, space: &Name, due: &Due, ended_at: Option<Millis>) {
+        self.change_gate_of(space, due, |gate| {
+            gate.passed -= 1;
+            if let Some(now) = ended_at {
+                return gate.note_leaving(due.key, now);
+            }
+            gate.unsent.remove(&due.key);
+            let spacing = due.limit.as_deref().map_or(0, |(_, limit)| spacing_micros(limit));
+            gate.next_micros = gate.next_micros.saturating_sub(spacing);
+        });
+    }
+
+    /// Gives it if it was waiting.
+    pub fn withdraw(&mut self, space: &Name, due: &Due) -> Option<Due> {
+        self.change_gate_of(space, due, |gate| gate.waiting.remove(&due.key.1)).flatten()
+    }
+
+    pub fn withdraw_all(&mut self, space: &Name) -> Vec<Due> {
+        let gates = self.gates.range((space.clone(), LimitName::default())..);
+        let gates = gates.take_while(|(id, _)| id.0 == *space).filter(|(_, gate)| !gate.waiting.is_empty());
+        let ids = Vec::from_iter(gates.map(|(id, _)| id.clone()));
+        let taken = ids.into_iter().flat_map(|id| self.change(id, |gate| std::mem::take(&mut gate.waiting)));
+        taken.map(|(_, due)| due).collect()
+    }
+
+    pub fn next_look(&self) -> Option<(Millis, &Name)> {
+        self.looks.first().map(|(at, (space, _))| (*at, space))
+    }
+}

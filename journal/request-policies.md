@@ -1,0 +1,56 @@
+# Requests' retries, keys and limits
+
+An adopter's payment API answered 500, got 79 attempts, and compensation began after an hour. Their own limiter of 10 a second let 63 through, since retries passed it by.
+No program could cancel a request, or tell whether one that had failed needed undoing.
+
+## Counting attempts
+
+A row counted the attempts that had *failed*, in the write that recorded the failure. A crash during an attempt therefore repeated it uncounted.
+
+| Option | |
+|---|---|
+| Keep that count, and let each new leader add one | Not built. Ten thousand requests that only wait for a limit would each lose an attempt at a failover, and with `attempts: 1` none would be sent. |
+| Rewrite the request's row as an attempt starts | Not built. The row holds the body, so each attempt would replicate up to 256 KiB twice. |
+| A small row beside it, written as the attempt starts | Built. The attempt already waited at the output gate, so it leaves only once that row has committed. |
+
+The same row counts the attempts that may have arrived. Each counts from its start, and is taken off if the node reports that it never had a connection.
+So `mayHaveArrived: false` is a proof, and every doubt gives true: a crash, a row that cannot be read, a request from before version 6, a restore.
+From version 6 every request has the record, so that there is one path. A new leader now also spares the backoff of requests that were not under way.
+
+**A restore** loses counts. We could give up every request with `attempts` that has waited through one. But a loss of power looks the same to a space and loses nothing, and a restore runs
+the backup's pending events again anyway. So the count goes back, and only `mayHaveArrived` becomes true.
+
+**`forMs`** counts from the first attempt, and ends none that is under way. As a deadline from the commit, it would have failed the excess of a limit unsent, and cut off long streams.
+
+## Limits
+
+| Option | |
+|---|---|
+| Give each request its due time when it is made | Not built. Retries and cancels leave holes, and after an outage all that is overdue goes at once. |
+| A token bucket in a row | Not built. It rests on two machines' clocks, and programs choose the names, so the rows would need sweeping. |
+| The leader's memory, and a new leader takes every limit for used up | Built. Nothing is stored, so there is nothing to restore or split. The price is a pause of 2.5 s after each change of leader, and no rate below one a minute. |
+
+A count at the moment of the decision would not do. Attempts wait for a commit, so a disk that stalls for five seconds would release fifty at once under a limit of ten.
+So an attempt holds its place in the window from the decision until a second after the node has handed it to a connection.
+Within that bound attempts are spread evenly: with bursts, 20 ms of jitter on the way would show a server twice the limit in one second, and now it shows one more.
+
+For `atOnce`, a leader that steps down breaks its limited attempts off. A frozen machine cannot, and only waiting out the longest attempt, ten minutes, would cover that.
+The checker therefore excuses attempts that overlap a freeze.
+
+A split ends its leader's session too, so it costs the same as a failover. Handing attempts on to the halves would need a way to recover news that came between the two sessions.
+
+A confined program's names are its own. Otherwise a customer's program could use up the owner's limit by guessing its name.
+
+## Sixteen at once
+
+Only 16 of a tenant's 40 chats ran at once, since a space may have that many attempts under way to one host. Raising it would have changed what hosts get from existing programs.
+A request with a `limit` has said what its host takes, and a stream is meant to last, so these two do not count there. The shard's places still bound them, at 256 for a host.
+
+## Keys
+
+A request and a delayed send with one key do not replace each other, though `ctx.cancel` ends both. The usual pattern gives a payment and its timeout the same id.
+Unlike a cancelled send, a cancelled request has a reply, since its program must learn whether it may have arrived.
+
+## What it does not end
+
+An answer that a crash loses takes its `Retry-After` along. The record now tells the next leader exactly which requests that can concern, but not how long their servers asked for.

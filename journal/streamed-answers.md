@@ -1,0 +1,35 @@
+# Streamed answers
+
+A language model's answer of 1,100 tokens showed nothing while it came, and was then discarded for passing 256 KiB.
+
+## Parts are events
+
+Each part is an event of its program, and so is the reply. The one queue gives their order, and exactly-once handling, for nothing.
+
+| Back-pressure | |
+|---|---|
+| None: queue parts as they come | Not built. A fast server and a slow handler would fill the space, and delay the program's other events by the whole answer. |
+| A window of bytes | Not built. The leader would have to follow each part's end, for a gain only where the handler is faster than a commit. |
+| One part at a time | Built. The leader takes a part once the last has left the queue and there is room, and the node sends the next once that has committed. The rest waits in TCP. |
+
+So a stream has one part in the queue, one at the leader and one being read. A part over 32 KiB takes one of the node's 128 permits, and a stream that gets none goes on with small parts.
+The places for large answers did not fit: they are 32 for a host, and an answer that is slow loses its own, which is what a model's does.
+
+Only the leadership that has started an attempt takes its parts or its end. Another could not tell whether it had missed one, so the answer starts over.
+
+## Secrets across parts
+
+Nearly every request to a model has a secret, so holding text back must be rare.
+
+| Option | |
+|---|---|
+| Hold back the longest spelling of a secret | Not built. Under three layers of escapes that is tens of KiB, so nothing would stream. |
+| Cut only at line breaks | Not built. Base64 has them within a secret, and plain text may have none. |
+| Hold back only what more text could make a secret of | Built. In each reading of the text, that is the longest end with which a form begins, an unfinished escape, and the last digits of what may be Base64. |
+
+An event of JSON ends in `}` and is never held. Plain words lose their last few letters to the next part, since any letter may be a digit of Base64.
+A test cuts 24 spellings at every character, and demands the same result as for the whole text.
+
+## Compression
+
+A stream asks for none. gzip is undone all the same, 32 KiB at a time. Brotli's writer has no bound on what one call gives, so it is refused with its name.
