@@ -11,6 +11,7 @@ import { logs } from "./logs.js";
 import { overview } from "./overview.js";
 import { programs } from "./programs.js";
 import { noteAnswer, notice } from "./reach.js";
+import { releases } from "./releases.js";
 import { spaces } from "./spaces.js";
 import { topSpaces, usage } from "./usage.js";
 import { followTenant, type View } from "./view.js";
@@ -27,6 +28,7 @@ const SPACE_VIEWS = {
 const VIEWS: [string, View][] = Object.entries({
   Spaces: spaces,
   Ranking: topSpaces,
+  Releases: releases,
   Cluster: cluster,
   Feeds: feeds,
   ...SPACE_VIEWS,
@@ -96,6 +98,7 @@ function navigation(current: string, space: string) {
     brand(),
     link("Spaces"),
     link("Ranking"),
+    link("Releases"),
     link("Cluster"),
     link("Feeds"),
     chooser,

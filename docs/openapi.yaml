@@ -320,6 +320,43 @@ paths:
                   programs: { type: array, items: { $ref: "#/components/schemas/Program" } }
                   next: { $ref: "#/components/schemas/Next" }
         default: { $ref: "#/components/responses/Error" }
+    put:
+      operationId: deployAll
+      summary: Install or change several programs in one commit, all or none; 409 until an upgrade from 0.5.0 is finalized
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/tenant"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [programs]
+              properties:
+                dryRun: { type: boolean }
+                programs:
+                  type: object
+                  additionalProperties:
+                    allOf:
+                      - $ref: "#/components/schemas/ProjectProgram"
+                      - type: object
+                        properties:
+                          annotation: { type: string }
+                          paused: { type: boolean }
+                          ifVersion: { type: integer, format: int64, description: "The program's version, or 0 if it must be new" }
+      responses:
+        "200":
+          description: The hash of each source, with `seq`, or for a dry run with `stranded` and `partial`
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [codes]
+                properties:
+                  codes: { type: object, additionalProperties: { type: string } }
+                  seq: { $ref: "#/components/schemas/Count" }
+                  stranded: { type: array, items: { $ref: "#/components/schemas/StrandedWork" } }
+                  partial: { type: array, items: { type: string } }
+        default: { $ref: "#/components/responses/Error" }
 
   /v1/spaces/{space}/programs/{program}:
     parameters: [$ref: "#/components/parameters/space", $ref: "#/components/parameters/program"]
@@ -1121,6 +1158,120 @@ paths:
       requestBody: { description: The manifest's `givenUp`, content: { application/json: { schema: { type: array } } } }
       responses: { "200": { $ref: "#/components/responses/Object" }, default: { $ref: "#/components/responses/Error" } }
 
+  /v1/restore/settings:
+    post:
+      operationId: restoreSettings
+      summary: Take the releases in force, feeds and issuers of a backup's cluster
+      requestBody: { required: true, content: { application/octet-stream: { schema: { type: string, format: binary } } } }
+      responses: { "200": { description: Done }, default: { $ref: "#/components/responses/Error" } }
+
+  /v1/prefixes:
+    get:
+      operationId: listPrefixes
+      summary: The prefixes that have or had releases or secrets
+      responses:
+        "200":
+          description: All of them
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [prefixes]
+                properties:
+                  prefixes:
+                    type: array
+                    items:
+                      type: object
+                      required: [prefix, inForce, secrets]
+                      properties:
+                        prefix: { type: string }
+                        inForce: { type: array, items: { type: object, properties: { release: { $ref: "#/components/schemas/Count" }, percent: { type: number } } } }
+                        secrets: { type: array, items: { type: string } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/releases:
+    get:
+      operationId: listReleases
+      summary: A prefix's releases, newest first, with their spaces and failures
+      parameters: [$ref: "#/components/parameters/spacePrefix"]
+      responses:
+        "200":
+          description: The rollout has ended once `moving` is 0
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [prefix, releases, others, moving, refused, refusals, secrets]
+                properties:
+                  prefix: { type: string }
+                  releases:
+                    type: array
+                    items:
+                      type: object
+                      required: [release, createdAt, percent, spaces, failures, programs]
+                      properties:
+                        release: { $ref: "#/components/schemas/Count" }
+                        createdAt: { type: integer, format: int64, description: Milliseconds since 1970 }
+                        percent: { type: number, description: The part of the spaces for which it is in force }
+                        spaces: { $ref: "#/components/schemas/Count" }
+                        failures: { $ref: "#/components/schemas/Count" }
+                        programs: { type: object, additionalProperties: { type: string }, description: The hash of each source }
+                  others: { type: integer, format: int64, description: The spaces that have none of them }
+                  moving: { $ref: "#/components/schemas/Count" }
+                  refused: { $ref: "#/components/schemas/Count" }
+                  refusals: { type: array, maxItems: 20, items: { $ref: "#/components/schemas/RefusingSpace" } }
+                  secrets: { type: array, items: { type: string } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: release
+      summary: Put programs in force for the spaces under a prefix; a repeat makes no second release
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [prefix, programs]
+              properties:
+                prefix: { type: string }
+                programs: { type: object, additionalProperties: { $ref: "#/components/schemas/ProjectProgram" } }
+                percent: { type: number, minimum: 0.01, maximum: 100 }
+                dryRun: { type: boolean }
+                after: { type: string, description: "The `next` of a dry run's page before" }
+      responses: { "200": { $ref: "#/components/responses/Released" }, default: { $ref: "#/components/responses/Error" } }
+    delete:
+      operationId: endReleases
+      summary: Put no release in force under a prefix; its spaces keep their programs
+      parameters: [$ref: "#/components/parameters/spacePrefix"]
+      responses: { "200": { $ref: "#/components/responses/Object" }, default: { $ref: "#/components/responses/Error" } }
+
+  /v1/releases/rollback:
+    post:
+      operationId: rollBack
+      summary: Put one of a prefix's last 100 releases in force for all its spaces
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [prefix, to]
+              properties:
+                prefix: { type: string }
+                to: { $ref: "#/components/schemas/Count" }
+                dryRun: { type: boolean }
+                after: { type: string, description: "The `next` of a dry run's page before" }
+      responses: { "200": { $ref: "#/components/responses/Released" }, default: { $ref: "#/components/responses/Error" } }
+
+  /v1/secrets/{name}:
+    parameters: [$ref: "#/components/parameters/name", $ref: "#/components/parameters/spacePrefix"]
+    put:
+      operationId: putPrefixSecret
+      summary: Store a secret for every space under a prefix that has none of this name
+      requestBody: { required: true, content: { application/json: { schema: { type: string } } } }
+      responses: { "200": { $ref: "#/components/responses/Object" }, default: { $ref: "#/components/responses/Error" } }
+    delete: { operationId: deletePrefixSecret, summary: Delete a prefix's secret, responses: { "200": { $ref: "#/components/responses/Object" }, default: { $ref: "#/components/responses/Error" } } }
+
   /v1/uploads/{hash}:
     put:
       operationId: addPart
@@ -1255,6 +1406,7 @@ components:
       in: header
       description: With the admin token, the tenant that the request is for. Any other answers 409 `wrong_tenant`
       schema: { type: integer, format: int64, minimum: 0 }
+    spacePrefix: { name: prefix, in: query, required: true, description: "What the spaces' names start with, which may be empty", schema: { type: string } }
     traceparent: { name: traceparent, in: header, description: W3C Trace Context. One that is not valid is ignored, schema: { type: string } }
     ifMatch: { name: If-Match, in: header, schema: { type: string } }
     ifNoneMatch: { name: If-None-Match, in: header, schema: { type: string } }
@@ -1287,6 +1439,27 @@ components:
               type: array
               items: { type: object, properties: { id: { type: [string, "null"] }, algorithm: { enum: [RS256, ES256, EdDSA] } } }
             trouble: { type: [string, "null"], description: "Why this node's last request for the keys failed, if it did" }
+    ProjectProgram:
+      description: It has a `source`, or a `sourceOf`, which names another program of the request
+      type: object
+      properties:
+        source: { type: string }
+        sourceOf: { type: string }
+        config: {}
+        acceptFrom: { type: array, items: { type: string } }
+        can: { type: [array, "null"], items: { type: string }, maxItems: 256 }
+        limits: { type: object, properties: { cpuMs: { type: integer, format: int64, minimum: 1, maximum: 1000 } } }
+    StrandedWork:
+      description: Pending work that would be left without its handler
+      type: object
+      required: [space, kind, program, stream, count]
+      properties:
+        space: { type: string }
+        kind: { enum: [event, timer, reply] }
+        program: { type: string }
+        stream: { type: string }
+        count: { $ref: "#/components/schemas/Count" }
+    RefusingSpace: { type: object, required: [space, message], properties: { space: { type: string }, message: { type: string } } }
     Change:
       description: What an `onChange` handler gets
       type: object
@@ -1368,6 +1541,22 @@ components:
         previous: { type: object, required: [code, config], properties: { code: { type: string }, config: {} } }
 
   responses:
+    Released:
+      description: "`prefix`, `release` and `percent`, or the other fields for a dry run's page of 5,000 spaces"
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              prefix: { type: string }
+              release: { $ref: "#/components/schemas/Count" }
+              percent: { type: number }
+              spaces: { $ref: "#/components/schemas/Count" }
+              picked: { type: integer, format: int64, description: The spaces that it would be for }
+              stranded: { type: array, items: { $ref: "#/components/schemas/StrandedWork" } }
+              refusals: { type: array, items: { $ref: "#/components/schemas/RefusingSpace" } }
+              partial: { type: array, items: { type: string }, description: The spaces that have more pending work than was looked at }
+              next: { type: [string, "null"] }
     Object: { description: A JSON object, content: { application/json: { schema: { type: object } } } }
     Error:
       description: An error. 429, 503, a full space's 413 and a keyed write's 500, or its 401 for an invalid or expired token, are retryable, and leave open whether the request took effect

@@ -12,6 +12,14 @@ import { stringify } from "./json.js";
 import { checkedId, checkedName } from "./names.js";
 import { Nodes } from "./nodes.js";
 import { defaults } from "./platform.js";
+import type {
+  InForce,
+  ListedPrefix,
+  ReleasedProgram,
+  ReleasePreview,
+  Releases,
+  Sourced,
+} from "./releases.js";
 import { Lookout } from "./silence.js";
 import { checkedTenant, statusOf, Tenants } from "./tenants.js";
 import { type Caller, Tokens } from "./tokens.js";
@@ -69,8 +77,9 @@ export interface TenantOptions extends WriteOptions {
 
 const pathOf = (space: string) => `/v1/spaces/${checkedName(space)}`;
 const programAt = (space: string, name: string) => `${pathOf(space)}/programs/${checkedName(name)}`;
+const under = (prefix: string) => `?${new URLSearchParams({ prefix })}`;
 
-/** Spaces need the admin token. For timers, requests and schedules, the right `operate` will do, and for programs `deploy`. */
+/** Spaces and releases need the admin token. For timers, requests and schedules, the right `operate` will do, and for programs `deploy`. */
 export class Admin {
   readonly #transport: Transport;
   readonly #tenants = new Tenants();
@@ -218,6 +227,95 @@ export class Admin {
     options: TenantOptions = {},
   ): Promise<{ code: string; seq: number }> {
     return this.#write({ method: "PUT", path: programAt(space, name), body: stringify(deployment) }, options);
+  }
+
+  /** Installs or changes several programs in one commit, if each has its `ifVersion`. Returns the hashes of their sources. */
+  async deployAll(
+    space: string,
+    programs: Record<string, Sourced & Omit<Deployment, "source" | "code"> & { ifVersion?: number }>,
+    options: TenantOptions = {},
+  ): Promise<{ codes: Record<string, string>; seq: number }> {
+    return this.#write(
+      { method: "PUT", path: `${pathOf(space)}/programs`, body: stringify({ programs }) },
+      options,
+    );
+  }
+
+  /** Puts the programs in force for all spaces under the prefix, or for a part. They move within seconds: see `releases`. */
+  release(
+    prefix: string,
+    programs: Record<string, ReleasedProgram>,
+    options: CallOptions & { percent?: number } = {},
+  ): Promise<InForce & { prefix: string }> {
+    const body = stringify({ prefix, programs, percent: options.percent });
+    return this.#request({ path: "/v1/releases", body, gives: "release" }, options);
+  }
+
+  /** Puts one of the prefix's last 100 releases in force for all its spaces. */
+  rollback(prefix: string, to: number, options: CallOptions = {}): Promise<InForce & { prefix: string }> {
+    return this.#request(
+      { path: "/v1/releases/rollback", body: stringify({ prefix, to }), gives: "release" },
+      options,
+    );
+  }
+
+  /** A dry run of `release`, or for a number, of `rollback`. */
+  async previewRelease(
+    prefix: string,
+    programs: Record<string, ReleasedProgram> | number,
+    options: CallOptions & { percent?: number } = {},
+  ): Promise<ReleasePreview> {
+    const [path, wish] =
+      typeof programs === "number"
+        ? ["/v1/releases/rollback", { to: programs }]
+        : ["/v1/releases", { programs, percent: options.percent }];
+    let all: ReleasePreview = { spaces: 0, picked: 0, stranded: [], refusals: [], partial: [] };
+    for (let after: string | null | undefined; after !== null; ) {
+      const body = stringify({ prefix, ...wish, dryRun: true, after });
+      const page: ReleasePreview & { next: string | null } = await this.#request(
+        { path, body, gives: "picked" },
+        options,
+      );
+      all = {
+        spaces: all.spaces + page.spaces,
+        picked: all.picked + page.picked,
+        stranded: all.stranded.concat(page.stranded),
+        refusals: all.refusals.concat(page.refusals),
+        partial: all.partial.concat(page.partial),
+      };
+      after = page.next;
+    }
+    return all;
+  }
+
+  releases(prefix: string, options: CallOptions = {}): Promise<Releases> {
+    return this.#request({ path: `/v1/releases${under(prefix)}`, gives: "releases" }, options);
+  }
+
+  /** Those that have or had releases or secrets. */
+  async prefixes(options: CallOptions = {}): Promise<ListedPrefix[]> {
+    return (await this.#request({ path: "/v1/prefixes", gives: "prefixes" }, options)).prefixes;
+  }
+
+  /** The spaces keep their programs, and new ones get none. */
+  async endReleases(prefix: string, options: CallOptions = {}): Promise<void> {
+    await this.#request({ method: "DELETE", path: `/v1/releases${under(prefix)}`, gives: "prefix" }, options);
+  }
+
+  /** For every space under the prefix that has no secret of this name. */
+  async setPrefixSecret(
+    prefix: string,
+    name: string,
+    value: string,
+    options: CallOptions = {},
+  ): Promise<void> {
+    const path = `/v1/secrets/${checkedName(name)}${under(prefix)}`;
+    await this.#request({ method: "PUT", path, body: stringify(value), gives: "prefix" }, options);
+  }
+
+  async deletePrefixSecret(prefix: string, name: string, options: CallOptions = {}): Promise<void> {
+    const path = `/v1/secrets/${checkedName(name)}${under(prefix)}`;
+    await this.#request({ method: "DELETE", path, gives: "prefix" }, options);
   }
 
   async program(

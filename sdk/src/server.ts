@@ -16,6 +16,7 @@ export type {
 export type * from "./cluster.js";
 export type * from "./deployment.js";
 export type * from "./issuers.js";
+export type * from "./releases.js";
 export type * from "./trace.js";
 export type * from "./usage.js";
 

@@ -150,6 +150,7 @@ for (const page of [
   "docs/schedules.md",
   "docs/traces.md",
   "docs/webhooks.md",
+  "docs/releases.md",
 ]) {
   test(`${page} works as written`, async (t) => void (await read(t, page)));
 }

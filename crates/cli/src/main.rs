@@ -51,7 +51,9 @@ enum Command {
     Deploy(deploy::Deploy),
     /// Move all of a space's programs that share some code to a new source, in one commit
     Upgrade(deploy::Upgrade),
-    /// Give programs the source and config that they had before, in one space or many
+    /// List the releases of a prefix, with their spaces and failures
+    Releases(commands::releases::Releases),
+    /// Put an earlier release in force, or give programs the source and config that they had before
     Rollback(commands::rollback::Rollback),
     /// List or remove a space's programs
     Programs(programs::Programs),
@@ -193,7 +195,7 @@ fn with_default_dir(command: clap::Command, dir: &'static Path) -> clap::Command
 
 /// A prefix of spaces replaces a default space, but must not widen one that was typed.
 fn with_one_scope(matches: ArgMatches) -> Result<ArgMatches, clap::Error> {
-    if let Some(("rollback" | "usage", options)) = matches.subcommand()
+    if let Some(("deploy" | "rollback" | "secrets" | "usage", options)) = matches.subcommand()
         && ["space", "prefix"].iter().all(|id| options.value_source(id) == Some(ValueSource::CommandLine))
     {
         let message = "--prefix picks spaces, so give it or --space, and not both\n";
@@ -219,6 +221,7 @@ fn run(command: Command) -> Result<()> {
         Command::Dev(command) => command.run(),
         Command::Deploy(command) => command.run(),
         Command::Upgrade(command) => command.run(),
+        Command::Releases(command) => command.run(),
         Command::Rollback(command) => command.run(),
         Command::Programs(command) => command.run(),
         Command::Post(command) => command.run(),

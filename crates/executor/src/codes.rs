@@ -1,12 +1,24 @@
 //! Code by its hash, shared by the thread's spaces. A space asks only for hashes that its own
 //! programs name, so sharing shows it nothing of another.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use tidewell_model::program::Code;
 use tidewell_model::{CodeHash, HashMap};
 
+use crate::ids::SpaceId;
+use crate::loader::Asked;
 use crate::size::Size;
+
+/// A thread's dealings with the library, which keeps releases' code.
+#[derive(Default)]
+pub struct Library {
+    /// What has been asked for, and the loads that wait for it.
+    pub waiting: BTreeMap<CodeHash, Vec<(SpaceId, Asked)>>,
+    /// The code of the releases in force. `None` before the first map.
+    pub in_force: Option<BTreeSet<CodeHash>>,
+}
 
 /// Two generations: what has not been used for a whole generation is dropped.
 pub struct Codes {

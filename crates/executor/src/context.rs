@@ -14,7 +14,7 @@ use tidewell_model::{CodeHash, Message, Millis, Name, NodeId, Now, Seq};
 
 use crate::Config;
 use crate::cache::{CellIx, Chunk};
-use crate::codes::Codes;
+use crate::codes::{Codes, Library};
 use crate::errands::Errand;
 use crate::ids::SpaceId;
 use crate::large_loads::LargeLoads;
@@ -55,6 +55,7 @@ pub enum Purpose {
         seq: Seq,
     },
     Report,
+    Library(CodeHash),
 }
 
 pub struct Context {
@@ -71,6 +72,7 @@ pub struct Context {
     /// Empty between waves, but it keeps its memory.
     pub feeds: Vec<Feed>,
     pub codes: Codes,
+    pub library: Library,
     /// The cells of large spaces that have closed, to be dropped between other work.
     pub litter: Vec<Chunk>,
     /// For the driver to take, and how many have yet to come back.
@@ -105,6 +107,7 @@ impl Context {
             puts_waves_off: false,
             feeds: Vec::new(),
             codes: Codes::new(config.memory_budget / 4),
+            library: Library::default(),
             litter: Vec::new(),
             errands: Vec::new(),
             errands_away: 0,

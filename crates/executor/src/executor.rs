@@ -265,6 +265,9 @@ impl<R: Runner> Executor<R> {
             self.cx.caller.forget_routes();
         }
         change.routes.iter().for_each(|route| self.learn(route));
+        if let Some(settings) = &change.settings {
+            self.cx.expect_releases(settings, |hash| self.engine.runner.known_code(hash).is_some());
+        }
     }
 
     pub fn learn(&mut self, route: &Route) {
@@ -455,7 +458,14 @@ impl<R: Runner> Executor<R> {
 
     fn hand_out_answers(&mut self) {
         while let Some(((id, purpose), result)) = self.cx.caller.finished.pop() {
-            self.wake(id, |space, cx| space.on_answer(cx, purpose, result));
+            let Purpose::Library(hash) = purpose else {
+                self.wake(id, |space, cx| space.on_answer(cx, purpose, result));
+                continue;
+            };
+            let (loaded, waiters) = self.cx.on_library(hash, result);
+            for (id, asked) in waiters {
+                self.wake(id, |space, cx| space.on_shared_code(cx, hash, loaded.clone(), asked));
+            }
         }
     }
 

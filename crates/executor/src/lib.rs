@@ -29,6 +29,7 @@ mod watch_memory;
 
 // What the spaces of a thread share.
 mod context;
+mod library;
 
 // The parts of a space follow. First its lease,
 mod lease;

@@ -13,7 +13,10 @@ pub use protocol::{
     roster, routing, settings, subscription, succession, trace, traffic, usage, version, watch, wave, wire,
 };
 pub use seams::{mark, near, prefetch, run, storage, trail};
-pub use space::{backlog, bounds, era, event, hook, hops, index, marks, outbox, program, schedule, triggers};
+pub use space::{
+    backlog, bounds, config, era, event, hook, hops, index, marks, outbox, program, release, schedule,
+    triggers,
+};
 
 pub use basics::event_error::{EventError, EventErrorCode};
 pub use error::{ApiError, ErrorCode};

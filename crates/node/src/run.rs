@@ -329,7 +329,12 @@ impl Node {
                 shard: self.shard_config(data)?,
                 pending_bytes,
             });
-            let config = store_host::Config { replica, placement: Default::default(), lanes: lanes.count() };
+            let config = store_host::Config {
+                replica,
+                placement: Default::default(),
+                lanes: lanes.count(),
+                keyring: self.secrets.keyring(),
+            };
             store = Some(store::start(
                 &self.switchboard,
                 stop,

@@ -80,7 +80,12 @@ impl Store {
         let (log, engine, now) =
             (MemoryLog::default(), MemoryEngine::default(), Now { mono: 1, wall: 1, ..Now::default() });
         let replica = tidewell_replica::Config::new(store_id(), 1, 1);
-        let config = Config { replica, placement: Default::default(), lanes: LANES };
+        let config = Config {
+            replica,
+            placement: Default::default(),
+            lanes: LANES,
+            keyring: tidewell_store::Keyring::new(b"secret", None),
+        };
         let mut host =
             StoreHost::open(config, Arc::new(log.clone()), engine.clone(), Duration::ZERO).unwrap();
         host.on_map(&MapChange { routes: vec![route()], is_genesis: true, ..MapChange::default() });

@@ -53,7 +53,7 @@ pub enum Secrets {}
 /// Clients' direct writes: `direct/commit.rs`, `guarded.rs` and `faults.rs`.
 pub enum Commits {}
 
-/// `direct/deploy.rs`, `previous.rs`, `declarations.rs` and `effects/successors.rs`.
+/// `direct/deploy.rs`, `replacement.rs`, `adoption.rs`, `library.rs`, `previous.rs`, `declarations.rs` and `effects/successors.rs`.
 pub enum Programs {}
 
 /// The direct writes that a wave may not have seen: `direct/changes.rs`.

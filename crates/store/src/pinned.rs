@@ -59,4 +59,7 @@ enum Kind {
     ChangeLogPreamble(crate::change_log::Preamble),
     ChangeFeed(tidewell_model::change_feed::ChangeFeed),
     Attempts(rows::Attempts),
+    Rollout(tidewell_model::release::Rollout),
+    Adopted(format::releases::Adopted),
+    Kept(format::releases::Kept),
 }

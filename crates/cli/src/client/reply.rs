@@ -128,6 +128,10 @@ pub struct Refusal {
     pub file: Option<String>,
     pub line: Option<u32>,
     pub column: Option<u32>,
+    /// Among several programs: the one that the error is of, and the messages of all that do not compile.
+    pub program: Option<String>,
+    #[serde(default)]
+    pub programs: BTreeMap<String, String>,
 }
 
 /// Whether the error is a node's refusal with this code.

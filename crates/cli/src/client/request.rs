@@ -108,6 +108,8 @@ impl Request {
             (_, ["spaces", _, "hooks", ..]) => "challenge",
             (_, ["spaces", _, "events", _, "trace"]) => "hops",
             (_, ["spaces", _, "queue"]) => "programs",
+            ("PUT", ["spaces", _, "programs"]) => "codes",
+            ("GET", ["releases"]) => "releases",
             ("GET", ["spaces", _, "programs", _]) => "code",
             ("GET", ["spaces" | "usage"] | ["spaces", _, _]) => "next",
             (_, ["spaces", ..]) => "seq",

@@ -1,5 +1,6 @@
 //! `tidewell deploy` and `tidewell upgrade`.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -10,13 +11,15 @@ use ureq::http::Method;
 
 use super::bounds::{BoundsFlags, items};
 use super::connection::InSpace;
-use crate::client::{Client, fresh_key};
-use crate::project::{Deployed, Origin, Program, Project, Source};
+use super::releases::{Preview, Rollout};
+use crate::client::{Client, fresh_key, is_refusal};
+use crate::project::{Batch, Deployed, Origin, Program, Project, Source, send_together};
 use crate::{input, output};
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tidewell deploy
+  tidewell deploy --prefix t- --percent 5 --dry-run
   tidewell deploy --space demo counter.ts --config '{\"doc\": \"count\"}'")]
 #[command(mut_group("bounds", |flags| flags.requires("file")))]
 pub struct Deploy {
@@ -37,6 +40,15 @@ pub struct Deploy {
     /// Give the project's config, senders, rights and limits even to programs whose space has set others
     #[arg(long, conflicts_with = "file")]
     reset: bool,
+    /// Release the project to every space whose name starts with this, and to those that begin later; '' for all
+    #[arg(long, conflicts_with_all = ["file", "reset", "tenant"])]
+    prefix: Option<String>,
+    /// Only to this part of them, from 0.01 to 100. A larger part includes a smaller one's spaces
+    #[arg(long, requires = "prefix")]
+    percent: Option<f64>,
+    /// Change nothing, but say what would be refused, and which pending events and timers would lose their handler
+    #[arg(long)]
+    dry_run: bool,
     #[command(flatten)]
     place: InSpace,
 }
@@ -45,15 +57,72 @@ impl Deploy {
     pub fn run(self) -> Result<()> {
         let mut programs = match &self.file {
             Some(file) => vec![self.program(file)?],
+            None if self.prefix.is_some() => self.programs_of_a_release()?,
             None => Project::load()?.programs(&self.place.space)?,
         };
         ensure!(!programs.is_empty(), "the project lists no programs");
         if self.reset {
             programs.iter_mut().for_each(|program| program.origin = Origin::ProjectReset);
         }
-        let client = self.place.connection.open()?;
+        let connection = &self.place.connection;
+        if let Some(prefix) = &self.prefix {
+            return Rollout { connection, prefix, dry_run: self.dry_run }.deploy(&programs, self.percent);
+        }
+        let client = connection.open()?;
+        if self.file.is_some() && !self.dry_run {
+            return self.one_by_one(&client, &programs);
+        }
+        match self.space_by_space(&client, &programs) {
+            // A cluster has no such request until its upgrade has been finalized.
+            Err(error)
+                if !self.dry_run
+                    && ["outdated", "method_not_allowed"].iter().any(|it| is_refusal(&error, it)) =>
+            {
+                self.one_by_one(&client, &programs)
+            }
+            done => done,
+        }
+    }
+
+    fn programs_of_a_release(&self) -> Result<Vec<Program>> {
+        let project = Project::load()?;
+        project
+            .elsewhere()
+            .for_each(|it| eprintln!("{it} names its space, so it is not part of the release"));
+        project.without_other_spaces().programs(&self.place.space)
+    }
+
+    /// No space is changed unless all would take their programs.
+    fn space_by_space(&self, client: &Client, programs: &[Program]) -> Result<()> {
+        let mut spaces = BTreeMap::<_, Vec<_>>::new();
+        programs.iter().for_each(|program| spaces.entry(&program.space).or_default().push(program));
+        let mut batches = spaces.into_values().map(Batch::new).collect::<Result<Vec<_>>>()?;
+        let (as_json, must_ask_first) = (self.place.connection.json, self.dry_run || batches.len() > 1);
+        for batch in batches.iter_mut().filter(|_| must_ask_first) {
+            let (_, reply) = batch.send(|batch| send_together(client, batch, true))?;
+            match (self.dry_run, as_json) {
+                (true, true) => output::line(reply.text)?,
+                (true, false) => reply.parse::<Preview>()?.print_stranded()?,
+                (false, _) => {}
+            }
+        }
+        if self.dry_run {
+            return if as_json {
+                Ok(())
+            } else {
+                output::line("Every program would be deployed. Nothing was changed")
+            };
+        }
+        for batch in &mut batches {
+            let (deployed, _) = batch.send(|batch| send_together(client, batch, false))?;
+            batch.programs.iter().zip(deployed).try_for_each(|(program, it)| program.report(&it, as_json))?;
+        }
+        Ok(())
+    }
+
+    fn one_by_one(&self, client: &Client, programs: &[Program]) -> Result<()> {
         for (done, program) in programs.iter().enumerate() {
-            let deployed = program.source.install(|source| program.send(&client, &source));
+            let deployed = program.source.install(|source| program.send(client, &source));
             let deployed = deployed.map_err(|error| match programs.len() {
                 1 => error,
                 all => error.context(format!("stopped at {}, after {done} of {all} programs", program.name)),

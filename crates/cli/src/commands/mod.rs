@@ -19,6 +19,7 @@ mod pages;
 pub mod post;
 pub mod programs;
 pub mod queue;
+pub mod releases;
 pub mod resume;
 pub mod rollback;
 pub mod secrets;

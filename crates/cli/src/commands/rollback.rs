@@ -8,6 +8,7 @@ use ureq::http::Method;
 
 use super::connection::Connection;
 use super::pages;
+use super::releases::Rollout;
 use crate::client::{Client, Refusal, Request, encode, fresh_key, is_refusal};
 use crate::output;
 
@@ -16,20 +17,27 @@ const SPACES_AT_ONCE: usize = 16;
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tidewell rollback --space demo tracker
+  tidewell rollback --prefix t- --to 41
   tidewell rollback --prefix canary- --from 3fa85f6457b2")]
 pub struct Rollback {
     /// Programs' names [default: all that run the code of --from]
-    #[arg(required_unless_present = "from")]
+    #[arg(required_unless_present_any = ["from", "to"])]
     programs: Vec<Name>,
     /// Only those that run this code: at least 8 digits of its hash. With it, the command can be repeated safely
-    #[arg(long, value_name = "CODE", value_parser = start_of_hash)]
+    #[arg(long, value_name = "CODE", group = "what", value_parser = start_of_hash)]
     from: Option<String>,
     /// The space to work in. In a project's folder, the project's by default
     #[arg(long, short, env = "TIDEWELL_SPACE")]
     space: Option<Name>,
     /// In its place, every space whose name starts with this; '' for all
-    #[arg(long, requires = "from")]
+    #[arg(long, requires = "what")]
     prefix: Option<String>,
+    /// Put this release of the prefix in force for all its spaces
+    #[arg(long, value_name = "RELEASE", group = "what", requires = "prefix", conflicts_with = "programs")]
+    to: Option<u64>,
+    /// Change nothing, but say what would be refused, and which pending events and timers would lose their handler
+    #[arg(long, requires = "to", conflicts_with_all = ["programs", "from"])]
+    dry_run: bool,
     #[command(flatten)]
     connection: Connection,
 }
@@ -73,6 +81,9 @@ impl Tally {
 
 impl Rollback {
     pub fn run(mut self) -> Result<()> {
+        if let Some((to, prefix)) = self.to.zip(self.prefix.as_ref()) {
+            return Rollout { connection: &self.connection, prefix, dry_run: self.dry_run }.roll_back(to);
+        }
         // A name that is given twice must not go back and forth.
         self.programs.sort();
         self.programs.dedup();

@@ -1,5 +1,6 @@
 //! A project: a folder whose `tidewell.json` lists its programs.
 
+mod batch;
 mod bundler;
 pub mod init;
 pub mod inputs;
@@ -17,8 +18,9 @@ use tidewell_gateway::{Pairs, present};
 use tidewell_model::bounds::Limits;
 use tidewell_model::{Json, Name, Text, limits};
 
+pub use self::batch::{Batch, Bodies};
 pub use self::bundler::Bundler;
-pub use self::program::{Deployed, Origin, Program};
+pub use self::program::{Deployed, Origin, Program, send_together};
 pub use self::settings::Bounds;
 pub use self::source::Source;
 use crate::input;
@@ -95,6 +97,11 @@ impl Project {
         let sources = self.programs.iter().map(|(_, entry)| &entry.source);
         let same = sources.filter(|it| folder.join(it).canonicalize().is_ok_and(|it| it == real));
         Some(Source::in_project(self, same.min_by_key(|it| *it != file)?))
+    }
+
+    /// The programs that name a space of their own.
+    pub fn elsewhere(&self) -> impl Iterator<Item = &Text> {
+        self.programs.iter().map(|(address, _)| address).filter(|address| address.contains('/'))
     }
 
     /// Without the programs that name a space of their own.

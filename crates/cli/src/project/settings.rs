@@ -43,11 +43,7 @@ impl Settings<'_> {
         let mut marks = own.marks.clone();
         for (field, is_own) in Field::ALL.into_iter().zip([own.config, own.accept_from, own.can, own.limits])
         {
-            match self.value(field) {
-                _ if is_own => marks.set_own(field),
-                Some(value) => marks.set_projects(field, &value),
-                None => {}
-            }
+            if is_own { marks.set_own(field) } else { marks.follow(field, self.value(field).as_ref()) }
         }
         marks.to_string()
     }
@@ -92,11 +88,9 @@ impl Own {
         let bounds = Bounds { can: can.map(Some), limits };
         let config = Json::from_compact(config.get().to_owned());
         let marks = annotation.as_deref().and_then(Marks::parse).unwrap_or_default();
-        // The lack of a bound is never kept against a project that sets one.
         let [config, accept_from, can, limits] = Field::ALL.map(|field| {
-            Settings(&config, &accept_from, &bounds).value(field).is_some_and(|now| {
-                marks.is_own(field) || !(marks.is_projects(field, &now) || project.value(field) == Some(now))
-            })
+            let now = Settings(&config, &accept_from, &bounds).value(field);
+            marks.keeps(field, now.as_ref(), project.value(field).as_ref())
         });
         let version = reply.version.context("the program came without its ETag")?;
         Ok(Self { version, marks, config, accept_from, can, limits })

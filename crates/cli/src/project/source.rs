@@ -10,7 +10,7 @@ use crate::client::Refusal;
 use crate::input;
 
 /// How the compiler's refusal of an import starts.
-const IMPORT_REFUSAL: &str = "cannot import ";
+pub(super) const IMPORT_REFUSAL: &str = "cannot import ";
 
 pub struct Source {
     path: PathBuf,
@@ -36,20 +36,31 @@ impl Source {
 
     /// Sends the file as it is, and a bundle if the cluster finds that it imports others. So a file
     /// that stands alone needs no Node.js, and has the same code whatever is installed.
-    ///
-    /// The process goes to the project's folder and stays there, since the files' paths are part of the code.
     pub fn install<T>(&self, mut send: impl FnMut(String) -> Result<T>) -> Result<T> {
-        self.folder.iter().try_for_each(std::env::set_current_dir)?;
         let refused = match send(self.text()?) {
-            Err(error) if is_import_refusal(&error) => locate(error, &self.path.to_string_lossy()),
-            sent => return sent.map_err(|error| locate(error, &self.path.to_string_lossy())),
+            Err(error) if is_import_refusal(&error) => self.locate(error, false),
+            sent => return sent.map_err(|error| self.locate(error, false)),
         };
-        let bundler = Bundler::of(&self.path).map_err(|missing| missing.context(format!("{refused:#}")))?;
-        let bundle = format!("the bundle of {}", self.path.display());
-        send(bundler.program()?).map_err(|error| locate(error, &bundle))
+        send(self.bundle(&refused)?).map_err(|error| self.locate(error, true))
     }
 
-    fn text(&self) -> Result<String> {
+    pub(super) fn bundle(&self, refused: &anyhow::Error) -> Result<String> {
+        Bundler::of(&self.path).map_err(|missing| missing.context(format!("{refused:#}")))?.program()
+    }
+
+    /// Points at the source in the form that editors follow.
+    pub(super) fn locate(&self, error: anyhow::Error, is_bundle: bool) -> anyhow::Error {
+        let Some(Refusal { file, line: Some(line), column: Some(column), .. }) = error.downcast_ref() else {
+            return error;
+        };
+        let sent = format!("{}{}", if is_bundle { "the bundle of " } else { "" }, self.path.display());
+        let place = format!("{}:{line}:{column}", file.as_deref().unwrap_or(&sent));
+        error.context(place)
+    }
+
+    /// The process goes to the project's folder and stays there, since the files' paths are part of the code.
+    pub(super) fn text(&self) -> Result<String> {
+        self.folder.iter().try_for_each(std::env::set_current_dir)?;
         inputs::note(&self.path);
         let text = input::text(&self.path)?;
         let last_line = text.trim_end().lines().next_back().unwrap_or_default();
@@ -59,17 +70,6 @@ impl Source {
             return Ok(text);
         }
         Ok(format!("{text}\n//# sourceURL={}\n", self.path.to_string_lossy().replace(char::is_control, " ")))
-    }
-}
-
-/// Points at the source in the form that editors follow.
-fn locate(error: anyhow::Error, sent: &str) -> anyhow::Error {
-    match error.downcast_ref() {
-        Some(Refusal { file, line: Some(line), column: Some(column), .. }) => {
-            let place = format!("{}:{line}:{column}", file.as_deref().unwrap_or(sent));
-            error.context(place)
-        }
-        _ => error,
     }
 }
 

@@ -48,6 +48,7 @@ mod put_back;
 mod queries;
 mod queue;
 mod receivers;
+mod releases;
 mod removed_rights;
 mod replies;
 mod requests;

@@ -23,7 +23,7 @@ fn a_secret_is_hidden_in_the_form_in_which_it_was_sent() {
     assert_contains(body, "authorization: [secret]");
 }
 
-fn files_with(text: &str, dir: &Path) -> String {
+pub fn files_with(text: &str, dir: &Path) -> String {
     let found = Command::new("grep").args(["-rlaF", text]).arg(dir).output().unwrap();
     String::from_utf8(found.stdout).unwrap()
 }

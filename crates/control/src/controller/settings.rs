@@ -24,6 +24,18 @@ impl Controller {
         Ok(Answer::Settings(self.atlas.settings()))
     }
 
+    /// For the driver, which alone can tell what the settings hold. `amend` sees each revision once.
+    pub fn amend_settings(&mut self, txn: &mut dyn Txn, amend: impl FnOnce(&mut Settings)) {
+        let present = self.atlas.settings();
+        if std::mem::replace(&mut self.amended_revision, present.revision) != present.revision {
+            let mut amended = Settings::clone(&present);
+            amend(&mut amended);
+            if amended != *present {
+                self.store_settings(txn, amended);
+            }
+        }
+    }
+
     /// A shard may have logged a revision that the control group has lost since.
     pub(super) fn renew_settings(&mut self, txn: &mut dyn Txn) {
         if self.atlas.settings().revision > 0 {

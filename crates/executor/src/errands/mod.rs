@@ -4,9 +4,11 @@ pub mod build;
 pub mod listings;
 pub mod queries;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_model::Name;
+use tidewell_model::program::Code;
 use tidewell_model::run::Runner;
 
 use crate::ids::SpaceId;
@@ -24,6 +26,8 @@ pub struct Errand {
 pub enum Work {
     Build(BuildErrand),
     Queries(QueryErrand),
+    /// Of no space.
+    Prepare(Arc<Code>),
 }
 
 pub struct DoneErrand {
@@ -36,6 +40,7 @@ pub struct DoneErrand {
 pub enum DoneWork {
     Build(DoneBuildErrand),
     Queries(DoneQueryErrand),
+    Prepare,
 }
 
 impl Errand {
@@ -57,6 +62,10 @@ impl Errand {
         let work = match work {
             Work::Build(it) => DoneWork::Build(it.run(runner, (&space, &program), &mut cpu)),
             Work::Queries(it) => DoneWork::Queries(it.run(runner, &space, &mut cpu)),
+            Work::Prepare(code) => {
+                runner.prepare(&code);
+                DoneWork::Prepare
+            }
         };
         DoneErrand { sender, program, cpu, work }
     }

@@ -44,7 +44,7 @@ impl Space {
             }
             (Purpose::Commit { seq }, Ok(_)) => self.open_gate(cx, seq),
             (Purpose::Commit { seq }, Err(_)) => self.gate.ask_if_committed(&self.view, cx, seq),
-            (Purpose::Report, _) => {}
+            (Purpose::Report | Purpose::Library(_), _) => {}
             (Purpose::Release, _) => {
                 (self.releasing, self.last_active) = (false, cx.now);
                 // The store sees work, so the feed that told of it may have been lost.
@@ -58,6 +58,7 @@ impl Space {
         match done.work {
             DoneWork::Build(it) => self.deriver().on_build_errand(cx, it),
             DoneWork::Queries(it) => self.publisher().on_query_errand(cx, it),
+            DoneWork::Prepare => {}
         }
     }
 

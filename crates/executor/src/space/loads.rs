@@ -5,8 +5,9 @@
 
 use tidewell_model::load::{LoadReply, Loaded, Page, Versioned};
 use tidewell_model::request::Response;
+use tidewell_model::version::SIXTH;
 use tidewell_model::wave::WaveFate;
-use tidewell_model::{EventError, EventErrorCode, Seq, mark};
+use tidewell_model::{CodeHash, EventError, EventErrorCode, Seq, mark};
 
 use super::{Ending, Space};
 use crate::cache::{CellIx, JobId};
@@ -118,8 +119,27 @@ impl Space {
             }
         }
         for (want, loaded) in batch.wants.into_iter().zip(reply.loaded) {
-            self.take_answer(cx, want, loaded, (reply.seq, reply.last_wave), batch.asked);
+            match (want, loaded) {
+                (Want::Code(hash), Loaded::Code(None)) if self.may_be_shared(cx, hash) => {
+                    match cx.codes.get(&hash) {
+                        Some(code) => self.on_shared_code(cx, hash, Loaded::Code(Some(code)), batch.asked),
+                        None => cx.ask_library(hash, Some((self.view.lease.id, batch.asked))),
+                    }
+                }
+                (want, loaded) => {
+                    self.take_answer(cx, want, loaded, (reply.seq, reply.last_wave), batch.asked)
+                }
+            }
         }
+    }
+
+    /// For code that the space does not store. Unless a program still names it, it has just been replaced.
+    fn may_be_shared(&self, cx: &Context, hash: CodeHash) -> bool {
+        cx.cluster_version >= SIXTH && self.view.programs().values().any(|program| program.code == hash)
+    }
+
+    pub fn on_shared_code(&mut self, cx: &mut Context, hash: CodeHash, loaded: Loaded, asked: Asked) {
+        self.take_answer(cx, Want::Code(hash), loaded, (asked.seq, None), asked);
     }
 
     fn take_answer(

@@ -17,6 +17,7 @@ use tidewell_model::era::Era;
 use tidewell_model::following::{BackupNotice, LogCursor, MarkedCut, MarkedShard, Saved};
 use tidewell_model::message::Issued;
 use tidewell_model::request::{Request, Response};
+use tidewell_model::settings::{SETTINGS_BYTES, Settings};
 use tidewell_model::storage::HashRange;
 use tidewell_model::{ApiError, SpaceHash, limits};
 
@@ -167,6 +168,18 @@ pub async fn begin_restore(gateway: &Gateway, claims: &Claims, body: &mut Upload
     let steps = shards.chunks(1).map(|it| on_all_lanes(gateway, it, CutStep::ReachEra(era_of(it[0].range))));
     let steps = Vec::from_iter(steps);
     Ok(ok(&occupancy_of(gateway, &try_join_all(steps).await?.concat())))
+}
+
+/// Takes the settings of a backup's cluster.
+pub async fn restore_settings(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) -> Answer {
+    claims.require_admin()?;
+    let saved = decoded(body, "the settings", 2 * SETTINGS_BYTES).await?;
+    let take = |settings: &mut Settings| {
+        settings.take_all_from(&saved);
+        Ok(())
+    };
+    super::settings::change_all(gateway, take).await?;
+    encoded(&())
 }
 
 fn occupancy_of(gateway: &Gateway, parts: &[Part]) -> Occupancy {

@@ -58,6 +58,7 @@ static SCRIPTS: LazyLock<Vec<(&str, String)>> = LazyLock::new(|| {
         "programs",
         "queries",
         "reach",
+        "releases",
         "schedules",
         "spaces",
         "trace",

@@ -16,9 +16,11 @@ mod issuers;
 mod operations;
 mod pending;
 mod programs;
+mod project;
 pub mod queries;
 mod queue;
 mod reads;
+mod releases;
 mod route;
 mod scope;
 mod secret_change;
@@ -313,6 +315,18 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Head<'_>, body: &mut
         Route::Occupancy => Box::pin(backups::occupancy(gateway, &*admit()?)).await,
         Route::BeginRestore => Box::pin(backups::begin_restore(gateway, &*admit()?, body)).await,
         Route::Restore => Box::pin(backups::restore(gateway, &*admit()?, &head.headers, body)).await,
+        Route::RestoreSettings => Box::pin(backups::restore_settings(gateway, &*admit()?, body)).await,
+        Route::Prefixes => Box::pin(releases::prefixes(gateway, &*admit()?)).await,
+        Route::Releases => Box::pin(releases::list(gateway, &*admit()?, query)).await,
+        Route::Release => Box::pin(releases::deploy(gateway, &*admit()?, body)).await,
+        Route::RollBack => Box::pin(releases::roll_back(gateway, &*admit()?, body)).await,
+        Route::EndReleases => Box::pin(releases::end(gateway, &*admit()?, query)).await,
+        Route::PutPrefixSecret(name) => {
+            Box::pin(releases::put_secret(gateway, &*admit()?, name, query, body)).await
+        }
+        Route::DeletePrefixSecret(name) => {
+            Box::pin(releases::delete_secret(gateway, &*admit()?, name, query)).await
+        }
         Route::UploadPart(hash) => Box::pin(uploads::add(gateway, &*admit()?, hash, query, body)).await,
         Route::InjectFault => Box::pin(faults::inject(gateway, &*admit()?, body)).await,
         Route::ClearFaults => Box::pin(faults::clear(gateway, &*admit()?)).await,
@@ -367,6 +381,7 @@ async fn follow_in_space(scope: &Scope<'_>, route: SpaceRoute<'_>, body: &mut Up
         SpaceRoute::Programs => programs::list(scope).await,
         SpaceRoute::Program(program) => programs::get(scope, program).await,
         SpaceRoute::Deploy(program) => programs::deploy(scope, program, body).await,
+        SpaceRoute::DeployAll => project::deploy(scope, body).await,
         SpaceRoute::RemoveProgram(program) => programs::remove(scope, program).await,
         SpaceRoute::Upgrade => programs::upgrade(scope, body).await,
         SpaceRoute::Graph => graph::page(scope).await,

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use serde_json::json;
 use serde_json::value::RawValue;
+use serde_json::{Map, Value, json};
 use tidewell_model::bounds::{BoundsChange, Can, Deployer, Limits};
 use tidewell_model::ids::excerpt;
 use tidewell_model::index::IndexSpec;
@@ -12,14 +12,15 @@ use tidewell_model::program::{Code, PREDECESSOR_LINGERS, Program, check_size, is
 use tidewell_model::request::{CodeRef, Request, Response};
 use tidewell_model::{ApiError, CodeHash, ErrorCode, Json, Name, Seq, Text, limits};
 
+use super::project::Sourced;
 use super::versions::{delete_if_present, read_version, with_etag, write_precondition};
-use super::{Answer, Scope, name, off_thread, ok, page_reply};
-use crate::CompileError;
+use super::{Answer, Scope, name, off_thread, ok, page_reply, releases};
 use crate::auth::{Claims, Right};
 use crate::calls::wrong_response;
 use crate::http::{
     Reply, Upload, bad_request, error_reply_with, page_limit, parse_object, present, query_params,
 };
+use crate::{CompileError, Gateway};
 
 const BODY_BYTES: usize = limits::SOURCE_BYTES + limits::SOURCE_MAP_BYTES + limits::PAYLOAD_BYTES;
 const ANNOTATION_BYTES: usize = 256;
@@ -27,11 +28,14 @@ const ACCEPT_FROM_ENTRIES: usize = 10_000;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, rename_all = "camelCase", expecting = "an object")]
-struct Deploy<'a> {
+pub(super) struct Deploy<'a> {
     #[serde(default, deserialize_with = "present")]
     source: Option<String>,
+    /// This and `if_version` are only for one of several.
+    source_of: Option<Text>,
+    pub if_version: Option<Seq>,
     #[serde(default, deserialize_with = "present")]
-    code: Option<String>,
+    pub code: Option<String>,
     #[serde(default, deserialize_with = "present", borrow)]
     config: Option<&'a RawValue>,
     #[serde(default, deserialize_with = "present")]
@@ -128,42 +132,71 @@ impl<'a> Shown<'a> {
     }
 }
 
+pub(super) fn parse_config(raw: Option<&RawValue>) -> Result<Option<Json>, ApiError> {
+    raw.map(|raw| Json::parse(raw.get().as_bytes(), "the config", limits::PAYLOAD_BYTES)).transpose()
+}
+
+impl Sourced for Deploy<'_> {
+    fn take_source(&mut self) -> (Option<String>, Option<Text>) {
+        (self.source.take(), self.source_of.take())
+    }
+}
+
+impl Deploy<'_> {
+    pub(super) fn into_request(
+        self,
+        program: Name,
+        by: Deployer,
+        code: Option<CodeRef>,
+    ) -> Result<Request, ApiError> {
+        let Self { config, accept_from, annotation, can, limits, paused, .. } = self;
+        let can = can.map(|can| can.as_deref().map(Can::parse).transpose()).transpose()?;
+        let bounds = BoundsChange { can, cpu_ms: limits.map(|limits| limits.cpu_ms), is_paused: paused, by };
+        if by == Deployer::Customer && !(bounds.is_empty() && accept_from.is_none() && annotation.is_none()) {
+            let message =
+                "`deploy:PREFIX` sets only `source` and `config`; the rest needs the right `deploy`";
+            return Err(ApiError::new(ErrorCode::Forbidden, message));
+        }
+        let config = parse_config(config)?;
+        check_accept_from(accept_from.as_deref().unwrap_or_default())?;
+        if annotation.as_ref().is_some_and(|text| text.len() > ANNOTATION_BYTES) {
+            let message = format!("an annotation has at most {ANNOTATION_BYTES} bytes");
+            return Err(ApiError::new(ErrorCode::LimitExceeded, message));
+        }
+        Ok(Request::Deploy { program, code, config, accept_from, annotation, bounds })
+    }
+}
+
 pub async fn deploy(scope: &Scope<'_>, program: &str, body: &mut Upload<'_>) -> Answer {
     let by = deployer(scope.claims, program)?;
     let program = name(program)?;
     let text = body.read("the source with its config", BODY_BYTES).await?;
-    let Deploy { source, code, config, accept_from, annotation, can, limits, paused } = parse_object(&text)?;
-    let can = can.map(|can| can.as_deref().map(Can::parse).transpose()).transpose()?;
-    let bounds = BoundsChange { can, cpu_ms: limits.map(|limits| limits.cpu_ms), is_paused: paused, by };
-    if by == Deployer::Customer && !(bounds.is_empty() && accept_from.is_none() && annotation.is_none()) {
-        let message = "`deploy:PREFIX` sets only `source` and `config`; the rest needs the right `deploy`";
-        return Err(ApiError::new(ErrorCode::Forbidden, message));
+    let mut given: Deploy<'_> = parse_object(&text)?;
+    if given.source_of.is_some() || given.if_version.is_some() {
+        return Err(bad_request("`sourceOf` and `ifVersion` are only for a deploy of several programs"));
     }
-    let config = config.map(|raw| Json::parse(raw.get().as_bytes(), "the config", limits::PAYLOAD_BYTES));
-    let config = config.transpose()?;
-    check_accept_from(accept_from.as_deref().unwrap_or_default())?;
-    if annotation.as_ref().is_some_and(|text| text.len() > ANNOTATION_BYTES) {
-        let message = format!("an annotation has at most {ANNOTATION_BYTES} bytes");
-        return Err(ApiError::new(ErrorCode::LimitExceeded, message));
-    }
+    let named = (given.source.take(), given.code.take());
+    // All else is checked before the source is compiled.
+    let mut deploy = given.into_request(program, by, None)?;
     let expect = write_precondition(scope)?;
-    let code = match (source, code) {
-        (Some(_), Some(_)) => return Err(bad_request("give either `source` or `code`, not both")),
-        (Some(source), None) => match compile(scope, source).await? {
-            Ok(code) => Some(CodeRef::New(code)),
-            Err(error) => return Ok(compile_error_reply(&error)),
-        },
-        (None, Some(word)) if word == "previous" => Some(CodeRef::Previous),
-        (None, Some(hash)) => Some(CodeRef::Stored(hash.parse()?)),
-        (None, None) => None,
-    };
-    let deploy = Request::Deploy { program, code, config, accept_from, annotation, bounds };
+    if let Request::Deploy { code, .. } = &mut deploy {
+        *code = match named {
+            (Some(_), Some(_)) => return Err(bad_request("give either `source` or `code`, not both")),
+            (Some(source), None) => match compile(scope.gateway, Some(scope), source).await? {
+                Ok(code) => Some(CodeRef::New(code)),
+                Err(error) => return Ok(compile_error_reply(&error)),
+            },
+            (None, Some(word)) if word == "previous" => Some(CodeRef::Previous),
+            (None, Some(hash)) => Some(CodeRef::Stored(hash.parse()?)),
+            (None, None) => None,
+        };
+    }
     let attempt = || scope.write(deploy.clone(), expect);
     let (reply, version) = deployed(scope.gateway.calls.outwait(PREDECESSOR_LINGERS, attempt).await?)?;
     Ok(with_etag(reply, version))
 }
 
-fn deployer(claims: &Claims, program: &str) -> Result<Deployer, ApiError> {
+pub(super) fn deployer(claims: &Claims, program: &str) -> Result<Deployer, ApiError> {
     if claims.require_admin().is_ok() {
         Ok(Deployer::Admin)
     } else if claims.has_any(Right::Deploy) || !claims.has_any(Right::Redeploy) {
@@ -177,7 +210,7 @@ pub async fn upgrade(scope: &Scope<'_>, body: &mut Upload<'_>) -> Answer {
     scope.claims.require_any(Right::Deploy)?;
     let Upgrade { from, source } = parse_object(&body.read("the source", BODY_BYTES).await?)?;
     let from = from.parse()?;
-    match compile(scope, source).await? {
+    match compile(scope.gateway, Some(scope), source).await? {
         Ok(to) => Ok(deployed(scope.write(Request::Upgrade { from, to }, None).await?)?.0),
         Err(error) => Ok(compile_error_reply(&error)),
     }
@@ -198,6 +231,8 @@ pub async fn get(scope: &Scope<'_>, program: &str) -> Answer {
     else {
         return Err(wrong_response());
     };
+    let source =
+        if source.is_empty() { releases::source_of(scope.gateway, program.code).await? } else { source };
     let previous = previous.as_deref().map(|(code, config)| ShownPrevious { code: code.to_string(), config });
     let shown =
         Shown { source: Some(&source), annotation: &annotation, previous, ..Shown::new(&name, &program) };
@@ -220,7 +255,7 @@ fn deployed(response: Response) -> Result<(Reply, Seq), ApiError> {
     Ok((ok(&json!({ "code": code.to_string(), "seq": seq })), seq))
 }
 
-fn check_accept_from(entries: &[Text]) -> Result<(), ApiError> {
+pub(super) fn check_accept_from(entries: &[Text]) -> Result<(), ApiError> {
     if entries.len() > ACCEPT_FROM_ENTRIES {
         let message = format!("acceptFrom has {} entries; the limit is {ACCEPT_FROM_ENTRIES}", entries.len());
         return Err(ApiError::new(ErrorCode::LimitExceeded, message));
@@ -234,15 +269,22 @@ fn check_accept_from(entries: &[Text]) -> Result<(), ApiError> {
     }
 }
 
-async fn compile(scope: &Scope<'_>, source: String) -> Result<Result<Arc<Code>, CompileError>, ApiError> {
+/// Without a `scope` it is for the admin's release.
+pub(super) async fn compile(
+    gateway: &Gateway,
+    scope: Option<&Scope<'_>>,
+    source: String,
+) -> Result<Result<Arc<Code>, CompileError>, ApiError> {
     check_size(&source).map_err(|message| ApiError::new(ErrorCode::LimitExceeded, message))?;
-    let gateway = scope.gateway;
-    let key = (scope.claims.require_admin().is_err().then(|| scope.space.clone()), CodeHash::of(&source));
+    let tenant = scope.filter(|it| it.claims.require_admin().is_err()).map(|it| it.space.clone());
+    let key = (tenant, CodeHash::of(&source));
     if let Some(code) = gateway.compiler.remembered.get(&key) {
         return Ok(Ok(code));
     }
-    gateway.calls.check_issued(&scope.space, scope.claims.issued()).await?;
-    let turn = gateway.compiler.turn(&scope.space).await?;
+    if let Some(scope) = scope {
+        gateway.calls.check_issued(&scope.space, scope.claims.issued()).await?;
+    }
+    let turn = gateway.compiler.turn(&scope.map_or_else(Name::library, |it| it.space.clone())).await?;
     let backend = gateway.backend.clone();
     let compiled = off_thread(gateway, move || {
         // The turn lasts as long as the work, even if the client leaves.
@@ -252,10 +294,12 @@ async fn compile(scope: &Scope<'_>, source: String) -> Result<Result<Arc<Code>, 
     Ok(compiled.await?.inspect(|code| gateway.compiler.remembered.insert(key, code.clone())))
 }
 
-fn compile_error_reply(CompileError { error, file, position }: &CompileError) -> Reply {
-    let place = position.map(|(line, column)| match file {
-        Some(file) => json!({ "file": file, "line": line, "column": column }),
-        None => json!({ "line": line, "column": column }),
-    });
-    error_reply_with(error, place)
+pub(super) fn place_of(CompileError { file, position, .. }: &CompileError) -> Map<String, Value> {
+    let Some((line, column)) = *position else { return Map::new() };
+    let file = file.iter().map(|file| ("file".into(), json!(file)));
+    file.chain([("line".into(), json!(line)), ("column".into(), json!(column))]).collect()
+}
+
+fn compile_error_reply(error: &CompileError) -> Reply {
+    error_reply_with(&error.error, place_of(error))
 }

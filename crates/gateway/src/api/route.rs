@@ -34,6 +34,14 @@ pub enum Route<'a> {
     Occupancy,
     BeginRestore,
     Restore,
+    RestoreSettings,
+    Prefixes,
+    Releases,
+    Release,
+    RollBack,
+    EndReleases,
+    PutPrefixSecret(&'a str),
+    DeletePrefixSecret(&'a str),
     UploadPart(&'a str),
     InjectFault,
     ClearFaults,
@@ -67,6 +75,7 @@ pub enum SpaceRoute<'a> {
     Programs,
     Program(&'a str),
     Deploy(&'a str),
+    DeployAll,
     RemoveProgram(&'a str),
     Upgrade,
     Graph,
@@ -124,6 +133,13 @@ impl<'a> Route<'a> {
                 _ => None,
             };
         }
+        if let Some(name) = path.strip_prefix("/v1/secrets/") {
+            return match method {
+                "PUT" => Some(Self::PutPrefixSecret(name)),
+                "DELETE" => Some(Self::DeletePrefixSecret(name)),
+                _ => None,
+            };
+        }
         if let Some(hash) = path.strip_prefix("/v1/uploads/") {
             return (method == "PUT").then_some(Self::UploadPart(hash));
         }
@@ -155,6 +171,12 @@ impl<'a> Route<'a> {
             ("GET", "/v1/restore") => Self::Occupancy,
             ("POST", "/v1/restore/begin") => Self::BeginRestore,
             ("POST", "/v1/restore") => Self::Restore,
+            ("POST", "/v1/restore/settings") => Self::RestoreSettings,
+            ("GET", "/v1/prefixes") => Self::Prefixes,
+            ("GET", "/v1/releases") => Self::Releases,
+            ("POST", "/v1/releases") => Self::Release,
+            ("DELETE", "/v1/releases") => Self::EndReleases,
+            ("POST", "/v1/releases/rollback") => Self::RollBack,
             ("GET", "/v1/spaces") => Self::Spaces,
             ("GET", "/v1/feeds") => Self::ChangeFeeds,
             ("GET", "/v1/usage") => Self::AllUsage,
@@ -194,7 +216,12 @@ impl<'a> Route<'a> {
             | Self::BackupSaved
             | Self::Occupancy
             | Self::BeginRestore
+            | Self::RestoreSettings
             | Self::Restore => "backup",
+            Self::Prefixes | Self::Releases | Self::Release | Self::RollBack | Self::EndReleases => {
+                "releases"
+            }
+            Self::PutPrefixSecret(_) | Self::DeletePrefixSecret(_) => "secrets",
             Self::UploadPart(_) => "upload",
             Self::Connect => "connect",
             Self::Spaces => "spaces",
@@ -241,6 +268,10 @@ impl<'a> Route<'a> {
                 | Self::Issuers
                 | Self::RemoveIssuer
                 | Self::Changes(_)
+                | Self::Releases
+                | Self::EndReleases
+                | Self::PutPrefixSecret(_)
+                | Self::DeletePrefixSecret(_)
                 | Self::UploadPart(_)
                 | Self::Space(
                     _,
@@ -286,6 +317,7 @@ impl<'a> SpaceRoute<'a> {
             ("GET", ["events", id]) => Self::Event(id),
             ("GET", ["events", id, "trace"]) => Self::Trace(id),
             ("GET", ["programs"]) => Self::Programs,
+            ("PUT", ["programs"]) => Self::DeployAll,
             ("GET", ["programs", name]) => Self::Program(name),
             ("PUT", ["programs", name]) => Self::Deploy(name),
             ("DELETE", ["programs", name]) => Self::RemoveProgram(name),
@@ -324,7 +356,7 @@ impl<'a> SpaceRoute<'a> {
             Self::Event(_) => "event",
             Self::Trace(_) => "trace",
             Self::Programs | Self::Program(_) | Self::Graph => "programs",
-            Self::Deploy(_) | Self::RemoveProgram(_) | Self::Upgrade => "deploy",
+            Self::Deploy(_) | Self::DeployAll | Self::RemoveProgram(_) | Self::Upgrade => "deploy",
             Self::Failures | Self::RetryFailure(_) | Self::DismissFailure(_) => "failures",
             Self::Logs => "logs",
             Self::Usage => "usage",

@@ -14,6 +14,11 @@ const BODY_BYTES: usize = 6 * limits::SECRET_BYTES;
 pub async fn put(scope: &Scope<'_>, secret: &str, body: &mut Upload<'_>) -> Answer {
     scope.claims.require_any(Right::Deploy)?;
     let name = name(secret)?;
+    let value = Some(read_value(body).await?);
+    scope.change(Request::SetSecret { name, value }, condition(scope)?).await
+}
+
+pub(super) async fn read_value(body: &mut Upload<'_>) -> Result<Secret, ApiError> {
     // The parser's own message would quote the body.
     let value: String = serde_json::from_slice(&body.read("the secret", BODY_BYTES).await?)
         .map_err(|_| bad_request("the body must be the secret as a JSON string, in double quotes"))?;
@@ -24,7 +29,7 @@ pub async fn put(scope: &Scope<'_>, secret: &str, body: &mut Upload<'_>) -> Answ
             "the secret holds a line break or a control character, as no URL or header can",
         ));
     }
-    scope.change(Request::SetSecret { name, value: Some(Secret(value.into())) }, condition(scope)?).await
+    Ok(Secret(value.into()))
 }
 
 pub async fn delete(scope: &Scope<'_>, secret: &str) -> Answer {

@@ -2,21 +2,19 @@
 
 use std::time::Duration;
 
-use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use hyper::StatusCode;
 use serde_json::json;
 use tidewell_model::caller::Call;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::roster::{Figures, Filter, Listed, Surveyed};
-use tidewell_model::wire::LaneId;
 use tidewell_model::{ApiError, ErrorCode, HashMap, Millis, Name, SpaceHash, Tenant};
 
-use super::all_shards::ask_all_shards;
+use super::all_shards::ask_all_lanes;
 use super::{Answer, Scope, ok};
 use crate::Gateway;
 use crate::auth::Claims;
-use crate::calls::{Calls, unavailable, wrong_response};
+use crate::calls::{Calls, wrong_response};
 use crate::http::{bad_request, json_reply, page_limit, parse_param, query_params};
 
 /// More would take the cores from events.
@@ -94,33 +92,13 @@ fn filter_of(query: &str) -> Result<(Filter, bool), ApiError> {
 }
 
 pub async fn survey_all(calls: &Calls, filter: &Filter) -> Result<Vec<Listed>, ApiError> {
-    let merge = |mut best: Vec<Listed>, more: Vec<Vec<Listed>>| {
-        best.extend(more.into_iter().flatten());
+    let merge = |mut best: Vec<Listed>, more| {
+        best.extend(more);
         filter.keep_best(&mut best);
-        std::future::ready(Ok(best))
+        best
     };
-    ask_all_shards(calls, |first| survey_shard(calls, first, filter)).try_fold(Vec::new(), merge).await
-}
-
-/// Also gives the shard's last hash.
-async fn survey_shard(
-    calls: &Calls,
-    first: SpaceHash,
-    filter: &Filter,
-) -> Result<(Vec<Listed>, SpaceHash), ApiError> {
-    let Surveyed { spaces: mut best, layout: layout @ (last, lanes) } = survey(calls, first, filter).await?;
-    let others = (0..lanes)
-        .map(|index| LaneId { index, count: lanes })
-        .filter(|lane| !lane.has(first))
-        .filter_map(|lane| (first..=last).find(|&hash| lane.has(hash)));
-    for other in try_join_all(others.map(|hash| survey(calls, hash, filter))).await? {
-        if other.layout != layout {
-            return Err(unavailable("a shard changed while its spaces were being listed"));
-        }
-        best.extend(other.spaces);
-    }
-    filter.keep_best(&mut best);
-    Ok((best, last))
+    let ask = |hash| async move { survey(calls, hash, filter).await.map(|it| (it.spaces, it.layout)) };
+    ask_all_lanes(calls, ask, Vec::new(), merge).await
 }
 
 /// A deleted space keeps its seq, and so reads like one that holds no documents.

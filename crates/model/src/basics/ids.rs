@@ -85,6 +85,16 @@ impl Name {
         ))
     }
 
+    /// The space that keeps releases. No client can give this name.
+    pub fn library() -> Self {
+        Self(Text::new_static(".releases"))
+    }
+
+    /// A name in a stored key, which may be the library's.
+    pub fn stored(text: &str) -> Result<Self, ApiError> {
+        if text == Self::library().as_str() { Ok(Self::library()) } else { Self::new(text) }
+    }
+
     /// Where the space of this name lies among the shards. Part of the stored format.
     pub fn space_hash(&self) -> SpaceHash {
         hash_of_name(self)

@@ -130,3 +130,6 @@ const _: () = {
     // An entry and a message take other rows along until they are full, and a change log has their documents again.
     assert!(4 * EDIT_BYTES <= MESSAGE_BYTES);
 };
+
+/// Its leader's map is behind.
+pub const SHARD_IS_NOT_FINALIZED: &str = "a shard has yet to hear that the upgrade has been finalized";

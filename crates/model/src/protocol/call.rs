@@ -21,6 +21,7 @@ pub enum Call {
     Cut(SpaceHash, CutStep),
     Changes(crate::change_feed::Ask),
     Settle(SpaceHash, Arc<Settings>),
+    Tally(SpaceHash, crate::Text),
     /// To the store that keeps a snapshot.
     Pinned(NodeId, Option<Name>, PinnedRead),
     /// It is sent once, and waits until its deadline unless the link breaks. Only the store can tell meanwhile whether the
@@ -43,9 +44,11 @@ impl Call {
     pub(super) fn hash(&self) -> Option<SpaceHash> {
         match self {
             Self::Space(space, _) | Self::Issued(space, ..) => Some(space.space_hash()),
-            Self::ClearFaults(hash) | Self::Cut(hash, _) | Self::Survey(hash, _) | Self::Settle(hash, _) => {
-                Some(*hash)
-            }
+            Self::ClearFaults(hash)
+            | Self::Cut(hash, _)
+            | Self::Survey(hash, _)
+            | Self::Settle(hash, _)
+            | Self::Tally(hash, _) => Some(*hash),
             Self::Changes(ask) => Some(ask.track.hash()),
             Self::Query(..) | Self::Order(_) | Self::Inspect(..) | Self::Pinned(..) => None,
         }
@@ -62,9 +65,12 @@ impl Call {
     pub(super) fn may_resend(&self) -> bool {
         match self {
             Self::Space(_, request) | Self::Issued(_, request, _) => request.is_repeatable(),
-            Self::ClearFaults(_) | Self::Cut(..) | Self::Pinned(..) | Self::Survey(..) | Self::Settle(..) => {
-                true
-            }
+            Self::ClearFaults(_)
+            | Self::Cut(..)
+            | Self::Pinned(..)
+            | Self::Survey(..)
+            | Self::Settle(..)
+            | Self::Tally(..) => true,
             Self::Changes(_) => true,
             Self::Query(..) | Self::Order(_) | Self::Inspect(..) => false,
         }
@@ -91,6 +97,7 @@ impl Call {
             Self::ClearFaults(hash) => Message::ClearFaults { id, hash: *hash },
             Self::Settle(hash, settings) => Message::Settle { id, hash: *hash, settings: settings.clone() },
             Self::Changes(ask) => Message::Changes { id, ask: Box::new(ask.clone()) },
+            Self::Tally(hash, prefix) => Message::Tally { id, hash: *hash, prefix: prefix.clone() },
             &Self::Cut(hash, step) => Message::Cut { id, hash, step },
             Self::Pinned(_, space, read) => {
                 Message::Pinned { id, space: space.clone(), read: Box::new(read.clone()) }

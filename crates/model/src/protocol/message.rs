@@ -118,6 +118,12 @@ pub enum Message {
     },
     /// As `NearlyFull`, but well before that, and only while the cluster has a change feed.
     ShortOfRoom,
+    /// From version 6. To the lane that leads `hash`, which counts its spaces under the prefix by their releases.
+    Tally {
+        id: CallId,
+        hash: SpaceHash,
+        prefix: crate::Text,
+    },
 }
 
 /// For which of a name's tenants a call is made. Any other refuses it.

@@ -13,6 +13,7 @@ use crate::hook;
 use crate::load::{LoadBatch, LoadReply, Page, Versioned};
 use crate::outbox::{Acknowledgement, Delivery};
 use crate::program::{Code, Program};
+use crate::release::{ReleaseAnswer, ReleaseRequest};
 use crate::roster::{Figures, Surveyed};
 use crate::routing::Route;
 use crate::subscription::Pushed;
@@ -148,6 +149,12 @@ pub enum Request {
     LogQueryError { epoch: Epoch, program: Name, query: Name, text: String },
     /// `Changes`. Only in a read's job, whose store adds the shard's range and era as it takes the snapshot.
     Changes(Box<crate::change_feed::Ask>, Option<(crate::storage::HashRange, crate::era::Era)>),
+
+    /// `Releases`. From version 6.
+    Releases(Box<ReleaseRequest>),
+    /// `Committed`, or `Done` for a rehearsal. Each `Deploy`, of another program, under its condition and all in one commit.
+    /// From version 6.
+    DeployAll { deploys: Vec<(Request, Option<Expect>)>, is_rehearsal: bool },
 }
 
 impl Request {
@@ -158,6 +165,7 @@ impl Request {
             Self::Commit(commit) => commit.key.is_some(),
             Self::Guarded(_, guard) => guard.key.is_some(),
             Self::Deploy { .. }
+            | Self::DeployAll { is_rehearsal: false, .. }
             | Self::Upgrade { .. }
             | Self::RemoveProgram(_)
             | Self::SetSecret { .. }
@@ -281,6 +289,16 @@ pub enum CodeRef {
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Secret(pub String);
 
+impl Secret {
+    pub fn check_size(&self) -> Result<(), ApiError> {
+        if self.0.len() <= crate::limits::SECRET_BYTES {
+            return Ok(());
+        }
+        let message = format!("a secret has at most {} bytes", crate::limits::SECRET_BYTES);
+        Err(ApiError::new(crate::ErrorCode::LimitExceeded, message))
+    }
+}
+
 impl std::fmt::Debug for Secret {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str("[secret]")
@@ -335,6 +353,7 @@ pub enum Response {
     },
     Program {
         program: Box<Program>,
+        /// Empty if only the library has it.
         source: String,
         version: Seq,
         annotation: Text,
@@ -399,6 +418,7 @@ pub enum Response {
     RankedSpaces(Surveyed, Vec<u64>),
     IndexErrors(Vec<(BrokenIndex, Json)>),
     Changes(Box<crate::change_feed::Stride>),
+    Releases(Box<ReleaseAnswer>),
 }
 
 /// Why a request got no [`Response`].

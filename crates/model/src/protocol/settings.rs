@@ -68,11 +68,22 @@ impl Settings {
 
     /// In a copy that is to be proposed. `None` removes the value.
     pub fn set<T: Setting>(&mut self, name: &str, value: Option<&T>) {
-        let key = (T::TOPIC, name.into());
-        match value.map(|it| Bytes::from(postcard::to_stdvec(it).expect("settings encode into memory"))) {
+        let value = value.map(|it| postcard::to_stdvec(it).expect("settings encode into memory").into());
+        self.set_encoded((T::TOPIC, name.into()), value);
+    }
+
+    fn set_encoded(&mut self, key: (Topic, Text), value: Option<Bytes>) {
+        match value {
             Some(value) if self.entries.get(&key).is_some_and(|old| old.value == value) => {}
             Some(value) => drop(self.entries.insert(key, Entry { since: 0, value })),
             None => drop(self.entries.remove(&key)),
+        }
+    }
+
+    /// Takes all values of another cluster's, in a copy that is to be proposed.
+    pub fn take_all_from(&mut self, other: &Self) {
+        for (key, Entry { value, .. }) in &other.entries {
+            self.set_encoded(key.clone(), Some(value.clone()));
         }
     }
 

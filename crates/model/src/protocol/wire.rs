@@ -69,7 +69,8 @@ impl Label {
             Message::ClearFaults { hash, .. }
             | Message::Cut { hash, .. }
             | Message::Survey { hash, .. }
-            | Message::Settle { hash, .. } => Self::Leader(*hash as u16),
+            | Message::Settle { hash, .. }
+            | Message::Tally { hash, .. } => Self::Leader(*hash as u16),
             Message::Replica(_) => Self::Replica,
             Message::Beat(_) => Self::Beat,
             Message::Feed(Feed { space, .. })

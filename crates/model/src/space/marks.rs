@@ -5,6 +5,8 @@
 
 use std::fmt;
 
+use crate::bounds::Limits;
+use crate::program::Program;
 use crate::{CodeHash, Json};
 
 const OWN: &str = "own";
@@ -22,6 +24,16 @@ pub enum Field {
 
 impl Field {
     pub const ALL: [Self; 4] = [Self::Config, Self::AcceptFrom, Self::Can, Self::Limits];
+
+    /// As a project spells it. `None` is the lack of a bound.
+    pub fn value_in(self, Program { config, accept_from, bounds, .. }: &Program) -> Option<Json> {
+        match self {
+            Self::Config => Some(config.clone()),
+            Self::AcceptFrom => Some(Json::of(accept_from)),
+            Self::Can => bounds.can.as_ref().map(|can| Json::of(&can.texts())),
+            Self::Limits => bounds.cpu_ms.map(|it| Json::of(&Limits { cpu_ms: Some(it) })),
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -51,20 +63,19 @@ impl Marks {
         words.iter().all(is_mark).then(|| Self(words.map(String::from)))
     }
 
-    pub fn is_own(&self, field: Field) -> bool {
-        self.0[field as usize] == OWN
-    }
-
-    pub fn is_projects(&self, field: Field, value: &Json) -> bool {
-        self.0[field as usize] == hash(value)
+    /// Whether the space's present value stays, although the project has `new`. The lack of a bound never does.
+    pub fn keeps(&self, field: Field, now: Option<&Json>, new: Option<&Json>) -> bool {
+        let mark = &self.0[field as usize];
+        now.is_some_and(|now| mark == OWN || !(*mark == hash(now) || new == Some(now)))
     }
 
     pub fn set_own(&mut self, field: Field) {
         self.0[field as usize] = OWN.into();
     }
 
-    pub fn set_projects(&mut self, field: Field, value: &Json) {
-        self.0[field as usize] = hash(value);
+    /// Marks the setting as the project's, unless that leaves it out.
+    pub fn follow(&mut self, field: Field, projects: Option<&Json>) {
+        projects.inspect(|value| self.0[field as usize] = hash(value));
     }
 
     pub fn take_from(&mut self, other: &Self, field: Field) {

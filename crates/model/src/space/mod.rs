@@ -3,6 +3,7 @@
 pub mod backlog;
 pub mod bounds;
 pub mod cause;
+pub mod config;
 pub mod era;
 pub mod event;
 pub mod hook;
@@ -14,6 +15,7 @@ mod letter;
 pub mod marks;
 pub mod outbox;
 pub mod program;
+pub mod release;
 pub mod schedule;
 pub mod triggers;
 pub mod user;

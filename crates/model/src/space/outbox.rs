@@ -229,6 +229,11 @@ impl Parcel {
         }
     }
 
+    /// For a letter.
+    pub fn senders_tenant(&self) -> Tenant {
+        if let Self::LetterOfTenant { tenant, .. } = self { *tenant } else { 0 }
+    }
+
     pub fn sent_by(self, tenant: Tenant, date: UnixMs) -> Self {
         match self {
             Self::Letter { sender, attempt, letter } if letter.tenant.is_none() || tenant != 0 => {

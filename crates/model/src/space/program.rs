@@ -55,7 +55,8 @@ impl Manifest {
     }
 }
 
-/// A compiled source, stored once for each space that uses it. It holds no engine bytecode, so
+/// A compiled source, stored once for each space that uses it, or once for all if it is a release's.
+/// It holds no engine bytecode, so
 /// that stored data outlives an upgrade of the engine.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Code {
@@ -66,6 +67,14 @@ pub struct Code {
     /// Takes positions in `javascript` back to `source`. Only the sandbox reads it.
     pub source_map: String,
     pub manifest: Manifest,
+}
+
+impl Code {
+    /// Whether it names the options of a timer with a key.
+    pub fn may_set_keyed_timers(&self) -> bool {
+        let words = self.javascript.split(|it: char| !it.is_alphanumeric() && it != '_' && it != '$');
+        ["delayMs", "key"].into_iter().all(|option| words.clone().any(|word| word == option))
+    }
 }
 
 /// A named instance of some code in a space.

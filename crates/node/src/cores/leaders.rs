@@ -341,7 +341,8 @@ impl<S: View> Leaders<S> {
             Message::ClearFaults { hash, .. }
             | Message::Cut { hash, .. }
             | Message::Survey { hash, .. }
-            | Message::Settle { hash, .. } => self.pass_to_shard(hash, from, message),
+            | Message::Settle { hash, .. }
+            | Message::Tally { hash, .. } => self.pass_to_shard(hash, from, message),
             Message::Alive { ref space, .. } => self.pass_to_shard(space.space_hash(), from, message),
             Message::Reply { id, result } => self.courier.on_reply(self.around.now.mono, id, result),
             Message::Beat(beat) => self.around.executors.on_beat(self.around.now.mono, from, beat),
@@ -373,6 +374,7 @@ impl<S: View> Leaders<S> {
                 | Message::ClearFaults { id, .. }
                 | Message::Cut { id, .. }
                 | Message::Settle { id, .. }
+                | Message::Tally { id, .. }
                 | Message::Survey { id, .. },
             ) => {
                 self.reports.push(Report::Stray(from, id, hash));

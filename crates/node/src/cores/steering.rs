@@ -9,7 +9,7 @@ use tidewell_model::routing::{Route, Router};
 use tidewell_model::storage::{HashRange, Txn};
 use tidewell_model::{Message, Millis, NodeId, ShardId, SpaceHash};
 use tidewell_replica::{CopyStatus, Engine, GroupStatus, Refused, Replicas, Role};
-use tidewell_store::Action;
+use tidewell_store::{Action, Keyring};
 
 use super::delegation::Held;
 use super::succession::Succession;
@@ -31,6 +31,7 @@ struct RollCall {
 pub(super) struct Steering {
     me: NodeId,
     policy: Policy,
+    keyring: Keyring,
     controller: Option<Controller>,
     foreman: Foreman,
     roll_call: RollCall,
@@ -50,12 +51,13 @@ pub(super) struct Steering {
 }
 
 impl Steering {
-    pub fn new(me: NodeId, policy: Policy) -> Self {
+    pub fn new(me: NodeId, policy: Policy, keyring: Keyring) -> Self {
         let (controller, foreman, genesis, router, outgoing) = Default::default();
         let (map_is_current_and_saved, has_rejoined) = (false, false);
         Self {
             me,
             policy,
+            keyring,
             controller,
             foreman,
             roll_call: RollCall::default(),
@@ -204,7 +206,11 @@ impl Steering {
         let news = self.foreman.news_for_member(now, groups.boot(), groups.held(), groups.wanted_fences());
         self.outgoing.extend(news.into_iter().map(|message| (self.me, message)));
         if self.controller.as_ref().is_some_and(|controller| controller.is_due(now)) {
-            self.with_controller(groups, now, |controller, txn| controller.plan(now, txn));
+            let keyring = self.keyring;
+            self.with_controller(groups, now, |controller, txn| {
+                controller.amend_settings(txn, |settings| keyring.reencrypt(settings));
+                controller.plan(now, txn);
+            });
         } else if self.controller.as_ref().is_some_and(|controller| controller.has_outgoing(now)) {
             self.with_controller(groups, now, |_, _| {});
         }

@@ -46,6 +46,7 @@ pub struct Config {
     pub replica: tidewell_replica::Config,
     pub placement: Policy,
     pub lanes: usize,
+    pub keyring: tidewell_store::Keyring,
 }
 
 impl Config {
@@ -113,7 +114,7 @@ impl<E: Engine> StoreHost<E> {
         Ok(Self {
             node: config.replica.node,
             boot: config.replica.boot,
-            steering: Steering::new(config.replica.node, config.placement),
+            steering: Steering::new(config.replica.node, config.placement, config.keyring),
             succession: Succession::new(config.lanes),
             warmers: config.warmers(),
             replicas: {

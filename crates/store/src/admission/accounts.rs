@@ -16,6 +16,8 @@ use super::{Finished, Micros};
 const EVENT_COST: Micros = 40;
 const WEIGHT_COST: Micros = 10;
 pub const VISIT_COST: Micros = 80;
+/// Of a move to another release. The busiest lane thus makes 160 a second.
+pub const MOVE_COST: Micros = 500;
 /// What it takes to open a space, mostly outside its runs.
 const OPENING_COST: Micros = 2_000;
 /// What one wave, which may have had to compile, can count for beyond the earlier ones.

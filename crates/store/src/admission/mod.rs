@@ -392,6 +392,11 @@ impl Admission {
         self.spare.spend(accounts::VISIT_COST + count as Micros * self.accounts.of(space).timer_cost);
     }
 
+    /// A space has been looked at, and perhaps moved to another release.
+    pub(crate) fn on_rollout(&mut self, has_moved: bool) {
+        self.spare.spend(if has_moved { accounts::MOVE_COST } else { accounts::VISIT_COST });
+    }
+
     /// Whether the errands of index builds may go to their threads now.
     pub fn admit_errands(&mut self) -> bool {
         self.spare.admit_errands(self.now)

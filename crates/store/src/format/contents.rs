@@ -5,9 +5,11 @@ use std::collections::BTreeMap;
 use tidewell_model::backup::{SavedProgram, StoredRow};
 use tidewell_model::event::{EventId, Source};
 use tidewell_model::outbox::{Letter, Parcel};
+use tidewell_model::settings::Settings;
 use tidewell_model::storage::Table;
 use tidewell_model::{ApiError, DocId, HashMap, Json, Name, Seq, SpaceHash, Tenant};
 
+use super::releases::{ADOPTED, SETTINGS};
 use super::rows::{
     Again, CARRIED, CODE, DEFERRED_CHANGES, DELETION_KEYS, DOCS, DUE_TIMERS, EARLY_TOKENS, EVENTS, FAILURES,
     FailureRow, HOOK_KEYS, Installed, LOGS, OUTBOX, PROGRAMS, REQUESTS, SECRETS, StoredSecret, TIMERS,
@@ -52,6 +54,11 @@ pub fn secrets_in(row: &StoredRow) -> Result<Vec<StoredSecret>> {
     Ok(carried.into_iter().chain(read(&SECRETS, row)?.map(|(_, secret)| secret)).collect())
 }
 
+/// The cluster's settings, if this row of the library is their copy.
+pub fn settings_in(row: &StoredRow) -> std::result::Result<Option<Settings>, ApiError> {
+    read(&SETTINGS, row).map(|it| it.map(|(_, settings)| settings)).map_err(Problem::into_error)
+}
+
 fn within_space(key: &[u8]) -> Option<&[u8]> {
     key.get(size_of::<SpaceHash>()..)?.splitn(2, |&byte| byte == 0).nth(1)
 }
@@ -78,6 +85,8 @@ pub struct Contents {
     /// Its header, and the rows that keep the requests and tokens of the name's former tenants out.
     pub of_former_tenants: Vec<StoredRow>,
     pub tenant: Tenant,
+    /// The row that says which release it has.
+    pub release: Option<StoredRow>,
     /// They keep the webhooks that it has had from running again. Each comes with the seq of its event.
     pub hook_keys: Vec<(Seq, StoredRow)>,
     /// Those of the events that it has yet to handle, or has as failures.
@@ -97,9 +106,30 @@ pub(crate) fn read<'a, K, R: Row, O>(
 impl Contents {
     /// A space's rows of these kinds must be given together. Any other means the same in whichever batch.
     pub fn is_setup(StoredRow { table, key, .. }: &StoredRow) -> bool {
-        let tags = [DELETION_KEYS.tag, EARLY_TOKENS.tag, PROGRAMS.tag, UPGRADES.tag, CODE.tag, SECRETS.tag];
+        let tags = [
+            DELETION_KEYS.tag,
+            EARLY_TOKENS.tag,
+            PROGRAMS.tag,
+            UPGRADES.tag,
+            CODE.tag,
+            SECRETS.tag,
+            ADOPTED.tag,
+        ];
         *table == Table::Spaces
             || (*table == Table::Data && key.first().is_some_and(|tag| tags.contains(tag)))
+    }
+
+    /// The code that a space's rows of those kinds leave to the library. Its rows there must be added to them.
+    pub fn shared_code(setup: &[StoredRow]) -> impl Fn(&StoredRow) -> bool + use<> {
+        let adopted = setup.iter().find_map(|row| Some(read(&ADOPTED, row).ok()??.1)).unwrap_or_default();
+        move |row| {
+            let hash = CODE.own_key(row.table, &row.key).and_then(|key| key.try_into().ok());
+            hash.is_some_and(|hash| adopted.shares(tidewell_model::CodeHash(hash)))
+        }
+    }
+
+    pub fn names_a_release(row: &StoredRow) -> bool {
+        ADOPTED.own_key(row.table, &row.key).is_some()
     }
 
     pub fn of(rows: Vec<StoredRow>) -> std::result::Result<Self, ApiError> {
@@ -120,6 +150,8 @@ impl Contents {
                 || read(&EARLY_TOKENS, &row)?.is_some_and(|(_, seen_at)| seen_at < deleted_at)
             {
                 contents.of_former_tenants.push(row);
+            } else if Self::names_a_release(&row) {
+                contents.release = Some(row);
             } else if HOOK_KEYS.own_key(row.table, &row.key).is_some() {
                 contents.hook_keys.push((HOOK_KEYS.decode(&row.value).unwrap_or_default().0, row));
             } else if let Some((key, doc)) = read(&DOCS, &row)? {

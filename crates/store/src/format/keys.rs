@@ -62,7 +62,7 @@ pub fn space_of_header_key(key: &[u8]) -> Option<Name> {
 
 /// The name that a row's key consists of.
 pub fn name_in(key: &[u8]) -> Option<Name> {
-    Name::new(str::from_utf8(key.strip_suffix(&[0])?).ok()?).ok()
+    Name::stored(str::from_utf8(key.strip_suffix(&[0])?).ok()?).ok()
 }
 
 /// The number that a row's key starts with.

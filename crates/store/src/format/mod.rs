@@ -17,6 +17,7 @@ mod old_requests;
 mod reader;
 #[cfg(test)]
 mod released;
+pub mod releases;
 pub mod replay;
 pub mod rows;
 pub mod usage;

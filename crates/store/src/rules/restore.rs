@@ -17,6 +17,9 @@ use crate::format::{ColdParts, Deletion, ExpiryPart, Family, Header, Span, decod
 use crate::part;
 use crate::problem::{Problem, Result};
 
+const HAS_SETTINGS: &str =
+    "the cluster has had releases, feeds or issuers of its own, and a backup goes only into an empty cluster";
+
 pub(super) fn refusal(space: &Name, reason: &str) -> Problem {
     Problem::refused(ErrorCode::BadRequest, format!("the space {space:?} {reason}"))
 }
@@ -47,7 +50,10 @@ impl Edit<'_, part::Restore> {
         let was_opened = self.header.has_only_keys() && self.keys().earlier_answer(Some(&opening))?.is_some();
         let is_vacant = is_begun || self.header.is_blank() && !was_opened;
         let is_open = !is_vacant && !self.header.is_stand_in();
-        let not_empty = |space| refusal(space, "is not empty, and a backup goes only into an empty cluster");
+        let not_empty = |space: &Name| match *space == Name::library() {
+            true => Problem::refused(ErrorCode::BadRequest, HAS_SETTINGS),
+            false => refusal(space, "is not empty, and a backup goes only into an empty cluster"),
+        };
         if let RestoreStep::Check(rows) | RestoreStep::Write(rows) = &step {
             rows.iter().try_for_each(|row| self.check_version(&row.value))?;
         }

@@ -9,6 +9,7 @@ use tidewell_model::wave::IdRange;
 use tidewell_model::{DocId, ErrorCode, Name, Text, limits};
 
 use super::Snapshot;
+use crate::format::releases::ADOPTED;
 use crate::format::rows::{
     CODE, EVENTS, FAILURES, FailureRow, Installed, LOG_LINES, LOGS, MARKS, PREVIOUS, SPARED_LOGS, values_of,
 };
@@ -119,16 +120,14 @@ impl Snapshot<'_> {
     pub(super) fn program(&self, name: &Name) -> Result<Response> {
         let row = self.rows.program(name)?.ok_or_else(|| no_such_program(name))?;
         let Installed { program, version, annotation, .. } = row;
-        let code = self.rows.get(&CODE, &program.code)?.ok_or_else(|| CODE.malformed())?;
+        let source = match self.rows.get(&CODE, &program.code)? {
+            Some(code) => code.source.clone(),
+            None if self.rows.get(&ADOPTED, &())?.is_some_and(|it| it.shares(program.code)) => String::new(),
+            None => return Err(CODE.malformed()),
+        };
         let previous = absent_if_malformed(self.rows.get(&PREVIOUS, name))?
             .map(|it| Box::new((it.code, it.config.unwrap_or_else(|| program.config.clone()))));
-        Ok(Response::Program {
-            program: Box::new(program),
-            source: code.source.clone(),
-            version,
-            annotation,
-            previous,
-        })
+        Ok(Response::Program { program: Box::new(program), source, version, annotation, previous })
     }
 
     pub(super) fn failures(&self, after: u64, limit: u32) -> Result<Response> {

@@ -14,6 +14,7 @@ mod pages;
 mod pending;
 mod pins;
 mod rehearsal;
+mod releases;
 mod rows;
 mod uploads;
 mod usage;
@@ -137,6 +138,9 @@ fn answer(job: &ReadJob, view: &dyn View, now: Now, notes: &mut Notes) -> Result
             Ok(find_event(rows, snapshot.header, id, None)?.map(Response::Event))
         }
         Request::Event { id, only_for, .. } => snapshot.event(id, only_for.as_ref()).map(Some),
+        Request::Releases(request) => {
+            Ok(snapshot.release(request)?.map(|it| Response::Releases(Box::new(it))))
+        }
         Request::Program(name) => snapshot.program(name).map(Some),
         Request::Programs { after, limit } => {
             snapshot.programs(after.as_ref(), *limit).map(|page| Some(Response::Programs(page)))

@@ -14,6 +14,7 @@ mod outbound;
 mod outlook;
 mod overview;
 mod quota;
+mod rollout;
 mod screening;
 mod spaces;
 mod standing;
@@ -43,6 +44,7 @@ use self::outbound::Outbound;
 pub use self::outlook::Outlook;
 use self::overview::Overview;
 use self::quota::Quota;
+use self::rollout::RolloutState;
 use self::screening::Screening;
 pub use self::spaces::Heirloom;
 use self::spaces::{Recorder, Slice, Spaces, read_slice};
@@ -76,6 +78,7 @@ pub struct Shard {
     chores: Chores,
     quota: Quota,
     life: Life,
+    rollout: RolloutState,
     unreadable: Unreadable,
     screening: Screening,
     overview: Overview,
@@ -129,6 +132,7 @@ impl Shard {
             chores: Chores::new(age, now),
             quota: Quota::default(),
             life: Life::default(),
+            rollout: RolloutState::default(),
             unreadable: Unreadable::default(),
             screening: Screening::default(),
             overview: Overview::new(now.mono),
@@ -142,7 +146,7 @@ impl Shard {
         Ok(shard)
     }
 
-    /// Takes a `Call`, a `ClearFaults`, a `Cut`, a `Settle`, a `Survey` or an `Alive`.
+    /// Takes a `Call`, a `ClearFaults`, a `Cut`, a `Settle`, a `Tally`, a `Survey` or an `Alive`.
     pub fn handle(&mut self, context: &mut Context<'_>, from: NodeId, message: Message) {
         match message {
             Message::Call { id, space, request, issued } => {
@@ -154,13 +158,18 @@ impl Shard {
                 self.call(context, asker, &space, request, issued);
             }
             // These concern all spaces. The caller asks again.
-            Message::Cut { id, step: CutStep::Survey, .. } | Message::Survey { id, .. }
+            Message::Cut { id, step: CutStep::Survey, .. }
+            | Message::Survey { id, .. }
+            | Message::Tally { id, .. }
                 if self.spaces.intake().gets_on() =>
             {
                 let error = ApiError::new(ErrorCode::Unavailable, STILL_READING);
                 context.out.immediate.push(Asker { node: from, id }.reply(Err(error.into())));
             }
-            Message::ClearFaults { id, .. } | Message::Cut { id, .. } | Message::Survey { id, .. }
+            Message::ClearFaults { id, .. }
+            | Message::Cut { id, .. }
+            | Message::Survey { id, .. }
+            | Message::Tally { id, .. }
                 if self.spaces.intake().unread.is_some() =>
             {
                 context.out.immediate.push(Asker { node: from, id }.reply(Err(Refusal::Unsure)));
@@ -175,13 +184,18 @@ impl Shard {
             Message::Cut { id, hash, step } if self.range.contains(hash) => {
                 self.cut(context, Asker { node: from, id }, step)
             }
+            Message::Tally { id, hash, prefix } if self.range.contains(hash) => {
+                let tally = self.tally(context, &prefix).map_err(|it| report(context, &Name::library(), it));
+                context.out.held.push(Asker { node: from, id }.reply(tally));
+            }
             Message::Settle { id, hash, settings } if self.range.contains(hash) => {
                 self.settle(context, Asker { node: from, id }, hash, &settings)
             }
             Message::ClearFaults { id, .. }
             | Message::Cut { id, .. }
             | Message::Survey { id, .. }
-            | Message::Settle { id, .. } => redirect(context, Asker { node: from, id }),
+            | Message::Settle { id, .. }
+            | Message::Tally { id, .. } => redirect(context, Asker { node: from, id }),
             Message::Alive { space, epoch } => self.leases.on_alive(&space, epoch, context.now.mono),
             _ => {}
         }
@@ -219,7 +233,7 @@ impl Shard {
             cache_bytes: self.spaces.bytes() as u64,
             // At 0, the operator may discard the old secret.
             spaces_to_reencrypt: totals.spaces_to_reencrypt
-                + u64::from(self.spaces.intake().unread.is_some()),
+                + u64::from(self.spaces.intake().unread.is_some() || self.rollout.has_secrets_to_reencrypt),
             ..totals
         }
     }

@@ -10,7 +10,7 @@ use tidewell_model::{HashMap, HashSet, Millis, Name, SpaceHash};
 
 use super::Shard;
 use crate::Context;
-use crate::format::rows::{HOOK_KEYS, SECRETS};
+use crate::format::rows::HOOK_KEYS;
 use crate::format::{Reader, SpacePrefix};
 use crate::known_keys::Digest;
 use crate::rules::hook_and_digest;
@@ -47,8 +47,9 @@ impl Shard {
         if !hooks.contains_key(&key) {
             let Ok(Some(row)) = stored.program(&delivery.program) else { return true };
             let found = Vec::from_iter(row.program.manifest.hooks.into_iter().filter_map(|hook| {
-                let secret = stored.get(&SECRETS, &hook.secret).ok()??;
-                Some((hook, self.config.keyring.decrypt(space, &secret).ok()?))
+                let secret =
+                    stored.secret(&hook.secret, &self.config.keyring, &self.rollout.rollouts).ok()??;
+                Some((hook, secret))
             }));
             *bytes += found.iter().fold(ENTRY_BYTES, |sum, (_, secret)| sum + ENTRY_BYTES + secret.0.len());
             hooks.insert(key.clone(), found);

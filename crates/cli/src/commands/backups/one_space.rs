@@ -54,8 +54,14 @@ struct Remarks {
     is_gone: Vec<bool>,
 }
 
-pub fn restore(place: &InSpace, source: &mut Source, accepts_lost_secrets: bool) -> Result<()> {
-    let outline = check(source, &place.space).context(NOTHING)?;
+/// `library` opens the same backup's releases.
+pub fn restore(
+    place: &InSpace,
+    source: &mut Source,
+    library: impl FnOnce() -> Result<Source>,
+    accepts_lost_secrets: bool,
+) -> Result<()> {
+    let outline = check(source, library, &place.space).context(NOTHING)?;
     let Outline { setup, documents, .. } = &outline;
     let mut run = Run { client: place.connection.open()?, space: &place.space, id: rand::random() };
     if !accepts_lost_secrets {
@@ -105,7 +111,7 @@ pub fn restore(place: &InSpace, source: &mut Source, accepts_lost_secrets: bool)
 }
 
 /// Reads all of the space.
-fn check(source: &mut Source, space: &Name) -> Result<Outline> {
+fn check(source: &mut Source, library: impl FnOnce() -> Result<Source>, space: &Name) -> Result<Outline> {
     let (mut setup, mut documents, mut pending_hooks) = (Vec::new(), 0, BTreeSet::new());
     source.read("Checking", |pieces| {
         let bulk = contents_of(pieces, |row| setup.push(detached(&row)))?;
@@ -113,6 +119,16 @@ fn check(source: &mut Source, space: &Name) -> Result<Outline> {
         pending_hooks.extend(bulk.pending_hooks);
         Ok(())
     })?;
+    // The cluster may have forgotten the space's release since, or never have had it.
+    if setup.iter().any(Contents::names_a_release) {
+        let is_wanted = Contents::shared_code(&setup);
+        library()?.read("Reading its release", |pieces| {
+            setup.extend(
+                pieces.iter().flat_map(|piece| &piece.rows).filter(|row| is_wanted(row)).map(detached),
+            );
+            Ok(())
+        })?;
+    }
     let taken_at = &source.taken_at;
     match setup.first().map(Kind::of) {
         Some(Kind::Space) => Ok(Outline { setup: Contents::of(setup)?, documents, pending_hooks }),
@@ -210,7 +226,7 @@ impl Run<'_> {
     }
 
     fn replace(&self, outline: &Outline, source: &mut Source) -> Result<Remarks> {
-        let Contents { programs, secrets, of_former_tenants, .. } = &outline.setup;
+        let Contents { programs, secrets, of_former_tenants, release, .. } = &outline.setup;
         let mut remarks = Remarks { programs: BTreeMap::new(), is_gone: Vec::new() };
         let removal = PutBack::KeepOnly {
             programs: programs.iter().map(|program| program.name.clone()).collect(),
@@ -219,7 +235,7 @@ impl Run<'_> {
         while self.step(removal.clone())?.is_some() {}
         let put_back = |rows| RestoreStep::PutBack(PutBack::Rows(rows));
         self.send_rows(of_former_tenants.iter(), put_back)?;
-        self.send_rows(secrets.values(), put_back)?;
+        self.send_rows(secrets.values().chain(release), put_back)?;
         let mut after = None;
         source.read("Restoring", |pieces| {
             let Contents { documents, hook_keys, pending, .. } = contents_of(pieces, drop)?;

@@ -8,12 +8,13 @@ use jiff::Timestamp;
 use serde_json::json;
 use tidewell_model::Name;
 use tidewell_model::backup::{Occupancy, Piece, RestoreStep, Restoring, StoredRow, found};
+use tidewell_model::settings::Settings;
 use tidewell_model::storage::Table;
-use tidewell_store::Kind;
+use tidewell_store::{Kind, settings_in};
 use ureq::http::Method;
 
 use super::source::Source;
-use super::{Counts, NOTHING, detached, moment, one_space, steps_of, take_all, take_steps};
+use super::{Counts, NOTHING, detached, fetch, moment, one_space, post, steps_of, take_all, take_steps};
 use crate::client::{Client, Request, is_refusal};
 use crate::commands::connection::{Connection, InSpace};
 use crate::output;
@@ -51,7 +52,9 @@ impl Restore {
         let mut source = Source::open(&self.from, self.at, self.space.clone()).context(NOTHING)?;
         if let Some(space) = self.space {
             let place = InSpace { space, connection: self.connection };
-            return one_space::restore(&place, &mut source, self.accept_lost_secrets);
+            let at = source.taken_at.parse().ok();
+            let library = || Source::open(&self.from, at, Some(Name::library()));
+            return one_space::restore(&place, &mut source, library, self.accept_lost_secrets);
         }
         let taken_at = source.taken_at.clone();
         let unfinished = format!(
@@ -60,13 +63,15 @@ impl Restore {
         let run = Run { client: self.connection.open()?, id: source.id, unfinished };
         let mut counts = Counts::default();
         let keyed = run.check_has_room(Request::new(Method::GET, "/v1/restore")).context(NOTHING)?.keyed;
-        let (headers, progress) =
-            run.prepare(&mut source, &mut counts, self.accept_lost_secrets).context(NOTHING)?;
+        let mut settings = None;
+        let (headers, progress) = run
+            .prepare(&mut source, &mut counts, &mut settings, self.accept_lost_secrets)
+            .context(NOTHING)?;
         let began = Instant::now();
         if progress == Progress::Unwritten {
             run.begin(&headers)?;
         }
-        run.finish(&mut source, &headers, &progress).context(run.unfinished.clone())?;
+        run.finish(&mut source, &headers, settings, &progress).context(run.unfinished.clone())?;
         if let Progress::Unsure(open) = progress {
             bail!(
                 "the spaces that were closed are now restored, but {} were open already, such as {:?}, and stay as they \
@@ -122,6 +127,7 @@ impl Run {
         &self,
         source: &mut Source,
         counts: &mut Counts,
+        settings: &mut Option<Settings>,
         accepts_lost_secrets: bool,
     ) -> Result<(Vec<(Name, StoredRow)>, Progress)> {
         let is_header = |row: &StoredRow| row.table == Table::Spaces;
@@ -136,6 +142,9 @@ impl Run {
         source.read("Checking", |batch| {
             counts.add(&batch);
             for Piece { space, rows } in batch {
+                for row in rows.iter().filter(|_| space == Name::library()) {
+                    *settings = settings_in(row)?.or(settings.take());
+                }
                 if rows.iter().any(|row| matches!(Kind::of(row), Kind::Document | Kind::Program)) {
                     filled.insert(space.clone());
                 }
@@ -207,7 +216,13 @@ impl Run {
         })
     }
 
-    fn finish(&self, source: &mut Source, headers: &[(Name, StoredRow)], progress: &Progress) -> Result<()> {
+    fn finish(
+        &self,
+        source: &mut Source,
+        headers: &[(Name, StoredRow)],
+        settings: Option<Settings>,
+        progress: &Progress,
+    ) -> Result<()> {
         let for_all = |step: fn(&StoredRow) -> RestoreStep| {
             self.take(headers.iter().map(|(space, header)| (space.clone(), step(header))))
         };
@@ -218,6 +233,10 @@ impl Run {
             })?;
         }
         for_all(|_| RestoreStep::Seal)?;
+        // Before any space opens, since the command cannot be run again once all have.
+        if let Some(settings) = settings {
+            fetch::<()>(&self.client, post("/v1/restore/settings", &settings)?)?;
+        }
         for_all(|header| RestoreStep::Open(header.value.clone()))
     }
 

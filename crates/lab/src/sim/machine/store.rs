@@ -80,6 +80,7 @@ impl SimStore {
             },
             lanes: knobs.lanes,
             placement: knobs.placement,
+            keyring: tidewell_store::Keyring::new(b"secret", None),
         };
         let host = StoreHost::open(
             config,

@@ -62,38 +62,49 @@ fn check(now: u64, added: u64, limit: u64, what: &str) -> Result<()> {
 }
 
 impl Edit<'_, part::Programs> {
-    /// For so many programs that change alike. A space that is over a limit can still be changed, and restored.
+    /// For so many programs that change alike.
     pub(super) fn check_declarations(
         &mut self,
-        old: Option<&Manifest>,
+        old: &Manifest,
         new: &Manifest,
         programs: usize,
     ) -> Result<()> {
-        let (old, new) = (old.map(Declarations::of).unwrap_or_default(), Declarations::of(new));
-        if self.header.cold.life.restoring.is_some()
-            || new.unusual <= old.unusual && new.indexes <= old.indexes
-        {
+        let [mut before, mut after] = [Declarations::default(); 2];
+        before.add(old, programs as i64);
+        after.add(new, programs as i64);
+        self.check_growth(before, after)
+    }
+
+    /// For programs that change together, each from the first to the second.
+    pub(super) fn check_totals<'p>(
+        &mut self,
+        changes: impl Iterator<Item = [Option<&'p Program>; 2]>,
+    ) -> Result<()> {
+        let mut totals = [Declarations::default(); 2];
+        for (side, program) in changes.flat_map(|both| (0..2).zip(both)) {
+            program.inspect(|program| totals[side].add(&program.manifest, 1));
+            totals[side].replace_settings(None, program);
+        }
+        self.check_growth(totals[0], totals[1])
+    }
+
+    /// A space that is over a limit can still be changed, and restored.
+    fn check_growth(&mut self, old: Declarations, new: Declarations) -> Result<()> {
+        let [indexes, unusual, settings] =
+            [(old.indexes, new.indexes), (old.unusual, new.unusual), (old.settings, new.settings)]
+                .map(|(old, new)| new.saturating_sub(old));
+        if self.header.cold.life.restoring.is_some() || indexes + unusual + settings == 0 {
             return Ok(());
         }
-        let check =
-            |now: u64, each: u64, limit: u64, what: &str| check(now, programs as u64 * each, limit, what);
         let now = self.declarations()?;
-        check(now.indexes, new.indexes.saturating_sub(old.indexes), SPACE_INDEXES, "indexes")?;
+        check(now.indexes, indexes, SPACE_INDEXES, "indexes")?;
         let what = format!(
             "handlers, derived values and other entries beyond each one's first {USUAL_DECLARATIONS}"
         );
-        check(now.unusual, new.unusual.saturating_sub(old.unusual), SPACE_DECLARATIONS, &what)
-    }
-
-    /// The same for one program's `config` and `acceptFrom`.
-    pub(super) fn check_settings(&mut self, old: Option<&Program>, new: &Program) -> Result<()> {
-        let added = unusual_settings(new).saturating_sub(old.map_or(0, unusual_settings));
-        if self.header.cold.life.restoring.is_some() || added == 0 {
-            return Ok(());
-        }
+        check(now.unusual, unusual, SPACE_DECLARATIONS, &what)?;
         let what =
             format!("bytes of `config` and `acceptFrom` beyond each one's first {USUAL_SETTINGS_BYTES}");
-        check(self.declarations()?.settings, added, SPACE_SETTINGS_BYTES, &what)
+        check(now.settings, settings, SPACE_SETTINGS_BYTES, &what)
     }
 
     fn declarations(&mut self) -> Result<Declarations> {

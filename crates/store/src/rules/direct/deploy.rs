@@ -1,20 +1,21 @@
-//! Installing, changing and removing programs. Code is stored while a program of the space uses it, or can go back to it.
+//! Installing, changing and removing programs. Code is stored while a program of the space uses it, or can go back to it,
+//! unless it is a release's.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidewell_model::bounds::{Bounds, BoundsChange, Can, Deployer};
-use tidewell_model::feed::Change;
+use tidewell_model::bounds::{Bounds, Can, Deployer};
+use tidewell_model::config::own_part;
 use tidewell_model::marks::{Field, Marks};
-use tidewell_model::program::{Code, Manifest, PREDECESSOR_LINGERS, Program};
-use tidewell_model::request::CodeRef;
-use tidewell_model::{CodeHash, ErrorCode, Json, Name, Seq, Text};
+use tidewell_model::program::{Code, Manifest, Program};
+use tidewell_model::request::{CodeRef, Request};
+use tidewell_model::{CodeHash, ErrorCode, Json, Name, Seq};
 
 use super::commit::KEY_ROW_BYTES;
+use super::replacement::{Replacement, follows_values};
 use crate::format::Span;
 use crate::format::rows::{
-    CODE, CODE_USES, CodeUse, DERIVED, Installed, PROGRAMS, Previous, REMOVED, REMOVED_CONFINED, UPGRADES,
-    Upgraded,
+    CODE, CODE_USES, CodeUse, Installed, PROGRAMS, Previous, REMOVED_CONFINED, UPGRADES, Upgraded,
 };
 use crate::part;
 use crate::problem::{Problem, Result, absent_if_malformed};
@@ -30,12 +31,8 @@ fn no_such_code(hash: CodeHash) -> Problem {
 }
 
 /// Stands for bounds that cannot be read.
-fn without_rights() -> Bounds {
+pub(super) fn without_rights() -> Bounds {
     Bounds { can: Some(Can::default()), ..Bounds::default() }
-}
-
-fn follows_values(manifest: &Manifest) -> bool {
-    manifest.triggers.iter().any(|prefix| prefix.starts_with('@'))
 }
 
 impl<P> Edit<'_, P> {
@@ -79,7 +76,7 @@ impl Edit<'_, part::Programs> {
         Err(Problem::refused(ErrorCode::Forbidden, message))
     }
 
-    fn check_code(&self, name: &Name, bounds: &Bounds, manifest: &Manifest) -> Result<()> {
+    pub(super) fn check_code(&self, name: &Name, bounds: &Bounds, manifest: &Manifest) -> Result<()> {
         bounds
             .can
             .iter()
@@ -87,16 +84,24 @@ impl Edit<'_, part::Programs> {
             .map_err(Problem::Refused)
     }
 
-    /// Returns the program's code and version.
-    pub(super) fn deploy(
-        &mut self,
-        name: Name,
-        code: Option<CodeRef>,
-        mut config: Option<Json>,
-        accept_from: Option<Vec<Text>>,
-        mut annotation: Option<Text>,
-        bounds: BoundsChange,
-    ) -> Result<(CodeHash, Seq)> {
+    /// Takes each [`Request::Deploy`], of another program. Returns their code, and the version of those that change.
+    pub(super) fn deploy(&mut self, deploys: Vec<Request>) -> Result<(Vec<CodeHash>, Seq)> {
+        let all = deploys.into_iter().map(|it| self.plan_deploy(it)).collect::<Result<Vec<_>>>()?;
+        let codes = all.iter().filter_map(|it| Some(it.programs()[1]?.code)).collect();
+        Ok((codes, self.replace_programs(all)?))
+    }
+
+    /// Refuses what [`Self::deploy`] would, but for a wait for derived values. Its edit is to be given up.
+    pub fn rehearse_deploy(&mut self, deploys: Vec<Request>) -> Result<()> {
+        let all = deploys.into_iter().map(|it| self.plan_deploy(it)).collect::<Result<Vec<_>>>()?;
+        self.check_replacements(&all)
+    }
+
+    fn plan_deploy(&mut self, deploy: Request) -> Result<Replacement> {
+        let Request::Deploy { program: name, code, mut config, accept_from, mut annotation, bounds } = deploy
+        else {
+            return Err(Problem::refused(ErrorCode::BadRequest, "this request is no deploy"));
+        };
         let old = absent_if_malformed(self.program(&name))?;
         let kept = old.as_ref().map(|old| &old.program);
         if kept.is_none() && code.is_some() && bounds.can.is_none() && self.was_removed_confined(&name)? {
@@ -105,20 +110,31 @@ impl Edit<'_, part::Programs> {
             );
             return Err(Problem::refused(ErrorCode::BadRequest, message));
         }
-        if kept.is_none() && code.is_some() {
-            self.check_nothing_is_inherited(&name)?;
-        }
         let mut marks =
             old.as_ref().filter(|_| annotation.is_none()).and_then(|old| Marks::parse(&old.annotation));
         let given = [config.is_some(), accept_from.is_some(), bounds.can.is_some(), bounds.cpu_ms.is_some()];
+        if let Some(given) = &config {
+            // A project's config is whole, and is not the space's own.
+            let is_projects = annotation.as_deref().and_then(Marks::parse).is_some();
+            let whole = self.set_own_config(&name, |_| (!is_projects).then(|| given.clone()))?;
+            config = whole.filter(|_| !is_projects).or(config);
+        }
         let by = bounds.by;
         let (hash, manifest) = match (&code, kept) {
             (Some(CodeRef::New(code)), _) => (code.hash, code.manifest.clone()),
-            (Some(CodeRef::Stored(hash)), _) => (*hash, self.stored_manifest(*hash)?),
+            (Some(CodeRef::Stored(hash)), _) => {
+                if kept.is_none_or(|kept| kept.code != *hash) {
+                    self.check_code_is_own(*hash)?;
+                }
+                (*hash, self.stored_manifest(*hash)?)
+            }
             (Some(CodeRef::Previous), _) => {
                 let previous = self.previous(&name, by)?;
                 if let Some(marks) = marks.as_mut().filter(|_| previous.config.is_some()) {
                     marks.take_from(&Marks::parse(&previous.annotation).unwrap_or_default(), Field::Config);
+                }
+                if let Some(whole) = previous.config.as_ref().filter(|_| config.is_none()) {
+                    self.set_own_config(&name, |base| own_part(base, whole))?;
                 }
                 (config, annotation) = (config.or(previous.config), annotation.or(Some(previous.annotation)));
                 (previous.code, self.stored_manifest(previous.code)?)
@@ -131,12 +147,8 @@ impl Edit<'_, part::Programs> {
         };
         let bounds =
             bounds.applied_to(kept.map_or(Bounds::NONE, |kept| &kept.bounds)).map_err(Problem::Refused)?;
+        // A refusal for good comes before one for lack of room.
         self.check_code(&name, &bounds, &manifest)?;
-        self.check_declarations(kept.map(|kept| &kept.manifest), &manifest, 1)?;
-        if kept.is_none() {
-            self.check_predecessor_is_gone(&name, &manifest)?;
-        }
-        let joining = self.followed().joining(kept.map(|kept| &kept.manifest), &manifest)?;
         let program = Program {
             code: hash,
             manifest,
@@ -144,11 +156,7 @@ impl Edit<'_, part::Programs> {
             accept_from: accept_from.or(kept.map(|kept| kept.accept_from.clone())).unwrap_or_default(),
             bounds,
         };
-        self.check_settings(kept, &program)?;
         self.check_room_for_deploy(&name, kept, &program, code.as_ref())?;
-        if let Some(CodeRef::New(code)) = &code {
-            self.store_code(code)?;
-        }
         if let Some(mut marks) = marks {
             Field::ALL
                 .into_iter()
@@ -157,30 +165,11 @@ impl Edit<'_, part::Programs> {
             annotation = Some(marks.to_string().into());
         }
         let annotation = annotation.or(old.as_ref().map(|old| old.annotation.clone())).unwrap_or_default();
-        self.schedules().arm(&name, &program.manifest.schedules, program.bounds.is_paused)?;
-        match old {
-            Some(old) if old.program == program && old.annotation == annotation => Ok((hash, old.version)),
-            old => {
-                let version = self.replace_program(name, old, Some((program, annotation)), by)?;
-                self.followed().begin_joining(joining);
-                Ok((hash, version))
-            }
+        let mut replacement = Replacement::new(&name, old, Some((program, annotation)), by);
+        if let Some(CodeRef::New(code)) = code {
+            replacement.code = Some(code);
         }
-    }
-
-    /// Otherwise its triggers would be told of its first values, as changes from those of a removed program.
-    fn check_predecessor_is_gone(&mut self, name: &Name, manifest: &Manifest) -> Result<()> {
-        if self.header.derived_values_are_current() || self.header.is_off_limits() {
-            return Ok(());
-        }
-        for id in manifest.own_followed_values(name) {
-            // A malformed program keeps its values until it is replaced.
-            if matches!(self.stored.get(&DERIVED, &id), Ok(Some(_))) && matches!(self.program(name), Ok(None))
-            {
-                return Err(Problem::refused(ErrorCode::Unavailable, PREDECESSOR_LINGERS));
-            }
-        }
-        Ok(())
+        Ok(replacement)
     }
 
     /// A space without room must still be able to stop the program that fills it.
@@ -234,7 +223,7 @@ impl Edit<'_, part::Programs> {
             return Ok(self.header.seq);
         }
         self.quota().check_room()?;
-        self.check_declarations(Some(&moved[0].2), &to.manifest, moved.len())?;
+        self.check_declarations(&moved[0].2, &to.manifest, moved.len())?;
         check_upgraded_schedules(&moved[0].2.schedules, &to.manifest.schedules, moved.len())?;
         let joining = self.followed().joining(Some(&moved[0].2), &to.manifest)?;
         self.store_code(to)?;
@@ -268,14 +257,7 @@ impl Edit<'_, part::Programs> {
 
     pub(super) fn remove_program(&mut self, name: Name) -> Result<Seq> {
         let old = absent_if_malformed(self.existing_program(&name).map(Some))?;
-        self.timers().cancel_timers_of(&name)?;
-        self.schedules().arm(&name, &[], false)?;
-        let bounds = old.as_ref().map_or_else(without_rights, |old| old.program.bounds.clone());
-        self.write(&REMOVED_CONFINED, &name, (bounds != *Bounds::NONE).then_some(&bounds));
-        self.put(&REMOVED, &name, &old.as_ref().map_or(Vec::new(), |old| old.program.accept_from.clone()));
-        *self.cache.has_removed_programs_mut() = Some(true);
-        self.logs().forget_spared_lines(&name)?;
-        self.replace_program(name, old, None, Deployer::Owner)
+        self.replace_programs(vec![Replacement::new(&name, old, None, Deployer::Owner)])
     }
 
     /// Then nothing that it has left has any right, and the next of its name is not free by default.
@@ -288,114 +270,12 @@ impl Edit<'_, part::Programs> {
         Ok(absent_if_malformed(row)?.unwrap_or_else(without_rights))
     }
 
-    /// `None` removes it.
-    fn replace_program(
-        &mut self,
-        name: Name,
-        old: Option<Arc<Installed>>,
-        new: Option<(Program, Text)>,
-        by: Deployer,
-    ) -> Result<Seq> {
-        self.followed()
-            .begin_deploy(old.as_ref().map(|old| &old.program), new.as_ref().map(|(new, _)| new))?;
-        let changes_followers = old
-            .iter()
-            .map(|old| &old.program)
-            .chain(new.iter().map(|(new, _)| new))
-            .any(|it| follows_values(&it.manifest));
-        self.change_programs(false, changes_followers, |edit, seq| {
-            let since = old.as_ref().map_or(seq, |old| old.since);
-            let row = new.map(|(program, annotation)| {
-                Arc::new(Installed { since, program, version: seq, annotation })
-            });
-            let program = row.as_ref().map(|row| row.program.clone());
-            edit.count_replacement(&name, old.as_deref(), program.as_ref(), by)?;
-            let [old, new] = [&old, &row].map(|it| it.as_ref().map(|it| &it.program.manifest));
-            edit.followed().note_deploy(&name, old, new);
-            match &row {
-                Some(row) => edit.put(&PROGRAMS, &name, row),
-                None => edit.delete(&PROGRAMS, &name),
-            }
-            edit.delete(&UPGRADES, &name);
-            edit.cache.keep_program(&name, row, edit.setting.cache_bytes);
-            Ok(vec![(name, program)])
-        })
-    }
-
-    /// Makes one commit of what `write` does to the programs that it returns.
-    fn change_programs(
-        &mut self,
-        is_upgrade: bool,
-        changes_followers: bool,
-        write: impl FnOnce(&mut Self, Seq) -> Result<Vec<(Name, Option<Program>)>>,
-    ) -> Result<Seq> {
-        self.check_change_backlog()?;
-        let seq = self.next_seq();
-        let had_derived_values = self.header.cold.setup.deriving_programs > 0;
-        let (programs, skips_triggers) = (write(self, seq)?, self.header.cold.life.restoring.is_some());
-        *self.cache.followed_inputs_mut() = None;
-        programs.iter().for_each(|(name, _)| self.usage().forget_failed_queries(name));
-        self.changes().record_change(
-            Change { seq, docs: Vec::new(), programs, skips_triggers, is_upgrade },
-            had_derived_values,
-            changes_followers,
-        );
-        Ok(seq)
-    }
-
-    fn count_replacement(
-        &mut self,
-        name: &Name,
-        old: Option<&Installed>,
-        new: Option<&Program>,
-        by: Deployer,
-    ) -> Result<()> {
-        self.cache
-            .declarations_mut()
-            .iter_mut()
-            .for_each(|all| all.replace_settings(old.map(|it| &it.program), new));
-        if let Some(old) = old {
-            self.count_manifest(name, &old.program.manifest, -1);
-        }
-        if let Some(new) = new {
-            self.count_manifest(name, &new.manifest, 1);
-            self.count_code_use(new.code, &new.manifest, 1)?;
-        }
-        // Only now, so that code which the program keeps is never without a user.
-        match (old, new) {
-            (Some(old), Some(new)) if (old.program.code, &old.program.config) != (new.code, &new.config) => {
-                let mut previous = Previous::of(old, &new.config);
-                previous.was_confined &= previous.config.is_none() || by == Deployer::Customer;
-                let replaced = self.replace_previous(name, Some(&previous))?;
-                return replaced.map_or(Ok(()), |code| self.release_code(code, 1));
-            }
-            (Some(_), Some(_)) => {}
-            // A program that seems new may replace a malformed one.
-            _ => self.forget_previous(name)?,
-        }
-        old.map_or(Ok(()), |old| self.count_code_use(old.program.code, &old.program.manifest, -1))
-    }
-
-    fn count_manifest(&mut self, name: &Name, manifest: &Manifest, step: i64) {
-        let count = |programs: &mut u64, has_none: bool| {
-            *programs = programs.saturating_add_signed(if has_none { 0 } else { step });
-        };
-        count(self.header.deriving_programs_mut(), !manifest.derives());
-        count(self.header.triggering_programs_mut(), manifest.triggers.is_empty());
-        self.cache.declarations_mut().iter_mut().for_each(|all| all.add(manifest, step));
-        match self.cache.triggers_mut() {
-            Some(triggers) if step > 0 => triggers.add(name, &manifest.triggers),
-            Some(triggers) => triggers.remove(name, &manifest.triggers),
-            None => {}
-        }
-    }
-
     fn stored_manifest(&self, hash: CodeHash) -> Result<Manifest> {
         Ok(self.stored.get(&CODE_USES, &hash)?.ok_or_else(|| no_such_code(hash))?.manifest)
     }
 
     /// Also replaces a malformed copy, and what an earlier release compiled.
-    fn store_code(&mut self, code: &Arc<Code>) -> Result<()> {
+    pub(super) fn store_code(&mut self, code: &Arc<Code>) -> Result<()> {
         self.timers().call_referees_for_code(code);
         if absent_if_malformed(self.stored.get(&CODE, &code.hash))?.as_ref() != Some(code) {
             self.put(&CODE, &code.hash, code);

@@ -33,6 +33,11 @@ fn as_given(write: &Request, expect: Option<Expect>) -> Json {
             let bounds_given = (bounds.can.as_slice(), bounds.cpu_ms.as_slice(), bounds.is_paused);
             if bounds.is_empty() { text(given, expect) } else { text((given, bounds_given), expect) }
         }
+        Request::DeployAll { deploys, .. } => {
+            // Many programs may share one source.
+            let each = deploys.iter().map(|(deploy, expect)| xxh3_64(as_given(deploy, *expect).as_bytes()));
+            text(("deploy all", Vec::from_iter(each)), expect)
+        }
         Request::Upgrade { from, to } => text(("upgrade", from.to_string(), &to.source), expect),
         Request::RemoveProgram(name) => text(("remove", name), expect),
         Request::SetSecret { name, value } => text(("secret", name, value), expect),

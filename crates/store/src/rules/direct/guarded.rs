@@ -46,7 +46,7 @@ impl Edit<'_, part::Commits> {
 
     fn carry_out(&mut self, write: Request) -> Result<FirstAnswer> {
         let frees_or_moves = match &write {
-            Request::Deploy { .. } | Request::Upgrade { .. } => false,
+            Request::Deploy { .. } | Request::DeployAll { .. } | Request::Upgrade { .. } => false,
             Request::SetSecret { name, value } => {
                 value.is_none() && !matches!(self.stored.get(&SECRETS, name), Ok(None))
             }
@@ -56,10 +56,17 @@ impl Edit<'_, part::Commits> {
             self.needing_no_room();
         }
         Ok(match write {
-            Request::Deploy { program, code, config, accept_from, annotation, bounds } => {
-                let (code, seq) =
-                    self.programs().deploy(program, code, config, accept_from, annotation, bounds)?;
-                FirstAnswer::Deployed(code, seq)
+            deploy @ Request::Deploy { .. } => {
+                let (codes, seq) = self.programs().deploy(vec![deploy])?;
+                FirstAnswer::Deployed(codes[0], seq)
+            }
+            Request::DeployAll { deploys, .. } => {
+                for (deploy, expect) in &deploys {
+                    if let Some(message) = self.unmet(deploy, *expect)? {
+                        return Ok(FirstAnswer::Mismatch(message));
+                    }
+                }
+                FirstAnswer::Seq(self.programs().deploy(deploys.into_iter().map(|it| it.0).collect())?.1)
             }
             Request::Upgrade { from, to } => {
                 FirstAnswer::Deployed(to.hash, self.programs().upgrade(from, &to)?)

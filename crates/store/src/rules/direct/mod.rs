@@ -2,6 +2,7 @@
 //! the `triggers` that they fire. The `barrier` keeps those that skip triggers apart, and `gaps` are where it could not.
 //! `notes` tell whether a first value holds a change, and `merges` whether a change may be of several.
 
+mod adoption;
 mod ageing;
 pub(super) mod barrier;
 pub mod changes;
@@ -17,9 +18,11 @@ mod followers;
 mod gaps;
 mod guarded;
 mod inspection;
+mod library;
 pub(super) mod merges;
 mod notes;
 mod previous;
 mod put_back;
+mod replacement;
 mod still_pending;
 pub mod triggers;

@@ -11,11 +11,12 @@ use tidewell_model::bounds::{BoundsChange, Deployer};
 use tidewell_model::era::after_a_restore;
 use tidewell_model::event::Source;
 use tidewell_model::program::common_senders;
-use tidewell_model::request::{CodeRef, Commit};
+use tidewell_model::request::{CodeRef, Commit, Request};
 use tidewell_model::storage::Table;
 use tidewell_model::{DocId, EventError, EventErrorCode, Json, Name, Seq, Text};
 
 use super::still_pending::PendingWork;
+use crate::format::releases::ADOPTED;
 use crate::format::rows::{DELETION_KEYS, DOCS, EARLY_TOKENS, EVENTS, HOOK_KEYS, PROGRAMS, REMOVED, SECRETS};
 use crate::format::{Deletion, Family, Header, Span, name_in, number_in};
 use crate::part;
@@ -101,6 +102,7 @@ impl Edit<'_, part::Restore> {
                     stopped_at = Some(Text::default());
                 }
                 if stopped_at.is_none() {
+                    self.programs().put_adoption_back(None);
                     let seq = self.header.seq;
                     self.keys().remember_answer(Some(claim), Ok(seq));
                 }
@@ -177,14 +179,14 @@ impl Edit<'_, part::Restore> {
         let remark = (bounds != saved || senders != accept_from).then_some(
             "keeps the narrower rights, `acceptFrom`, lower limit or pause that it was given later",
         );
-        self.programs().deploy(
-            name.clone(),
-            Some(CodeRef::New(code)),
-            Some(config),
-            Some(senders),
-            Some(annotation),
-            BoundsChange::to(bounds, Deployer::Admin),
-        )?;
+        self.programs().deploy(vec![Request::Deploy {
+            program: name.clone(),
+            code: Some(CodeRef::New(code)),
+            config: Some(config),
+            accept_from: Some(senders),
+            annotation: Some(annotation),
+            bounds: BoundsChange::to(bounds, Deployer::Admin),
+        }])?;
         self.programs().forget_previous(&name)?;
         Ok(remark)
     }
@@ -252,6 +254,8 @@ impl Edit<'_, part::Restore> {
             self.put_foreign(&EARLY_TOKENS, key, &0u64);
         } else if let Some(key) = HOOK_KEYS.own_key(*table, key) {
             self.posts().restore_hook_key(key, value)?;
+        } else if ADOPTED.own_key(*table, key).is_some() {
+            self.programs().put_adoption_back(absent_if_malformed(ADOPTED.decode(value).map(Some))?);
         } else if *table == Table::Spaces {
             // Not before, or a run that was interrupted would leave an empty space to the wrong tenant.
             self.take_into_use();

@@ -64,6 +64,7 @@ pub struct Setting<'a> {
     /// Its last count has not failed.
     pub can_be_counted: bool,
     pub keyring: &'a Keyring,
+    pub rollouts: &'a tidewell_model::release::Rollouts,
     pub executors: &'a Executors,
     pub is_watched: bool,
     /// A change feed covers the space.

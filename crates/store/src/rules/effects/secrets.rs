@@ -7,7 +7,7 @@
 use serde::Serialize;
 use tidewell_model::outbox::HttpRequest;
 use tidewell_model::request::Secret;
-use tidewell_model::{ErrorCode, Name, Seq, limits};
+use tidewell_model::{ErrorCode, Name, Seq};
 
 use crate::format::rows::{CARRIED, FINGERPRINT_KEYS, SECRETS, StoredSecret};
 use crate::format::{Family, Row, Secrets, Span, decode};
@@ -37,8 +37,8 @@ impl<P> Edit<'_, P> {
     }
 
     pub(super) fn secret(&self, name: &Name) -> Result<Secret> {
-        let stored = self.stored.get(&SECRETS, name)?;
-        self.decrypt(&stored.ok_or_else(|| Problem::not_found(format!("the space has no secret {name:?}")))?)
+        let secret = self.stored.secret(name, self.setting.keyring, self.setting.rollouts)?;
+        secret.ok_or_else(|| Problem::not_found(format!("the space has no secret {name:?}")))
     }
 
     /// The record may name a missing key although the secrets have been set anew. No answer could then be shown.
@@ -63,11 +63,8 @@ impl<P> Edit<'_, P> {
 impl Edit<'_, part::Secrets> {
     pub fn set_secret(&mut self, name: &Name, value: Option<&Secret>) -> Result<Seq> {
         match value {
-            Some(Secret(text)) if text.len() > limits::SECRET_BYTES => {
-                let message = format!("a secret has at most {} bytes", limits::SECRET_BYTES);
-                return Err(Problem::refused(ErrorCode::LimitExceeded, message));
-            }
             Some(value) => {
+                value.check_size().map_err(Problem::Refused)?;
                 self.quota().check_room()?;
                 let stored = self.encrypt(value);
                 self.put(&SECRETS, name, &stored);

@@ -44,7 +44,7 @@ impl Edit<'_, part::Timers> {
     }
 
     /// All later events of the space get referees.
-    fn call_referees(&mut self) {
+    pub(in crate::rules) fn call_referees(&mut self) {
         if self.header.cold.schedule.refereed_from.is_none() {
             *self.header.refereed_from_mut() = Some(self.header.seq);
         }
@@ -53,8 +53,7 @@ impl Edit<'_, part::Timers> {
     /// Code that names the options of a timer with a key gets them before its first event. Any other can still take
     /// those from its data, which [`Self::stamp_of`] makes safe.
     pub(in crate::rules) fn call_referees_for_code(&mut self, code: &Code) {
-        let words = code.javascript.split(|it: char| !it.is_alphanumeric() && it != '_' && it != '$');
-        if ["delayMs", "key"].into_iter().all(|option| words.clone().any(|word| word == option)) {
+        if code.may_set_keyed_timers() {
             self.call_referees();
         }
     }

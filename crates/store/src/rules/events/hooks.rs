@@ -6,11 +6,12 @@
 use tidewell_model::event::{EventId, EventStatus, Source};
 use tidewell_model::hook::{Delivery, Scheme, Verified, unverified};
 use tidewell_model::limits::{HOOK_KEY_MS, HOOK_TOLERANCE_MS};
+use tidewell_model::release::Rollouts;
 use tidewell_model::{Cause, ErrorCode, Millis, Now, Text, UnixMs, mark};
 
 use super::idempotency::KeyClaim;
 use crate::Keyring;
-use crate::format::rows::{FAILURE_NUMBERS, HOOK_KEY_AGES, HOOK_KEYS, HookKey, RECEIPTS, SECRETS};
+use crate::format::rows::{FAILURE_NUMBERS, HOOK_KEY_AGES, HOOK_KEYS, HookKey, RECEIPTS};
 use crate::format::{Reader, Span, number_in};
 use crate::known_keys::Digest;
 use crate::part;
@@ -60,12 +61,17 @@ fn check_time(signed_at: UnixMs, now: Now) -> Result<()> {
 
 impl Reader<'_> {
     /// It comes before any edit, so a stranger can neither write, nor get a space a lease or a place in the cache.
-    pub fn verify(&self, delivery: &Delivery, keyring: &Keyring, now: Now) -> Result<Genuine> {
+    pub fn verify(
+        &self,
+        delivery: &Delivery,
+        keyring: &Keyring,
+        rollouts: &Rollouts,
+        now: Now,
+    ) -> Result<Genuine> {
         let refusal = || Problem::Refused(unverified());
         let hooks = self.program(&delivery.program)?.ok_or_else(refusal)?.program.manifest.hooks;
         let hook = hooks.iter().find(|hook| hook.stream == delivery.stream).ok_or_else(refusal)?;
-        let stored = self.get(&SECRETS, &hook.secret)?.ok_or_else(refusal)?;
-        let secret = keyring.decrypt(self.space, &stored)?;
+        let secret = self.secret(&hook.secret, keyring, rollouts)?.ok_or_else(refusal)?;
         let Verified { key, signed_at } =
             hook.scheme.verify(&secret, &delivery.headers, &delivery.body).ok_or_else(refusal)?;
         signed_at.map_or(Ok(()), |at| check_time(at, now)).map(|()| Genuine { scheme: hook.scheme, key })

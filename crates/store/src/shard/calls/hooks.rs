@@ -11,7 +11,8 @@ impl Shard {
     pub(super) fn take_webhook(&mut self, call: &mut Call<'_, '_>, delivery: &Delivery) -> Answer {
         let stored =
             Reader { view: call.context.txn, space: call.space, prefix: &SpacePrefix::of(call.space) };
-        let genuine = stored.verify(delivery, &self.config.keyring, call.context.now)?;
+        let genuine =
+            stored.verify(delivery, &self.config.keyring, &self.rollout.rollouts, call.context.now)?;
         let scheme = genuine.scheme;
         if let Some(challenge) = scheme.challenge_in(&delivery.body) {
             return Ok(Some(Response::Challenge(challenge)));

@@ -2,6 +2,7 @@
 
 mod holder;
 mod hooks;
+mod releases;
 
 use tidewell_model::era::Era;
 use tidewell_model::event::{EventId, EventStatus};
@@ -51,6 +52,7 @@ impl Shard {
         let answer = self
             .get_to_know(context, space)
             .and_then(|()| self.check_tenancy(context, space, &request, issued))
+            .and_then(|()| self.welcome_call(context, space, &request, issued.is_some()))
             .and_then(|()| self.answer(&mut Call { context, asker, space }, request));
         if matches!(&answer, Err(Problem::Refused(error)) if error.code == ErrorCode::Overloaded) {
             self.counters.overload_refusals += 1;
@@ -97,8 +99,15 @@ impl Shard {
             Request::Triggers(ids) => {
                 self.run(call, |edit| edit.triggers().with_triggers(ids).map(Response::Triggers))
             }
+            Request::Releases(request) => self.answer_about_releases(call, *request),
+            Request::DeployAll { deploys, is_rehearsal: true } => {
+                let deploys = deploys.into_iter().map(|(deploy, _)| deploy).collect();
+                self.rehearse(call, |edit| edit.programs().rehearse_deploy(deploys))
+                    .map(|()| Some(Response::Done))
+            }
             Request::Guarded(write, guard) => self.write_guarded(call, *write, guard),
             Request::Deploy { .. }
+            | Request::DeployAll { .. }
             | Request::Upgrade { .. }
             | Request::RemoveProgram(_)
             | Request::SetSecret { .. }

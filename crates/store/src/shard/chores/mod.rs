@@ -137,8 +137,9 @@ impl Shard {
         self.count_rows(context);
         self.look_at_overdrafts(context);
         self.go_on_deleting(context);
-        // Last, since any other chore closes the edits that it opens.
+        // Late, since any other chore closes the edits that it opens. A rollout takes only the spare time that it leaves.
         self.fire_timers(context);
+        self.roll_out(context);
     }
 
     /// Whether a tick that comes only after `span` would be late for a timer, a waiting client or a space with work.
@@ -150,6 +151,7 @@ impl Shard {
             || self.outbound.has_deadline_within(now, span)
             || self.waiting.any_may_lapse()
             || self.life.has_deletion_under_way()
+            || self.rollout.any_is_due_by(now.mono + span)
             || self.quota.counts.any_is_due_by(now.mono + span)
             || self.chores.deferrals.first_due(now.mono + span).is_some()
             || !now.is_unknown && self.chores.timers.first_due(now.floor() + span).is_some()

@@ -231,6 +231,10 @@ impl Shard {
         if !self.range.contains(hash) || !self.config.lane.has(hash) {
             return Acknowledgement::Elsewhere;
         }
+        if let Err(problem) = self.welcome_letters(context, (&source, &target), &rows) {
+            report(context, &target, problem);
+            return Acknowledgement::Failed;
+        }
         let brings_no_work = |row: &&OutboxRow| matches!(row.parcel, Parcel::Farewell(_) | Parcel::Inquiry);
         let notices = rows.iter().take_while(brings_no_work).count();
         // A restore may stay interrupted for days, and another space's deletion must not wait for that.

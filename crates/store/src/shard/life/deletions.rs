@@ -40,6 +40,10 @@ impl Deletions {
         };
     }
 
+    pub fn is_under_way(&self, space: &Name) -> bool {
+        self.under_way.contains_key(space)
+    }
+
     pub fn any_is_under_way(&self) -> bool {
         !self.under_way.is_empty()
     }

@@ -20,6 +20,10 @@ impl Life {
         &self.restores
     }
 
+    pub fn is_closed(&self, space: &Name) -> bool {
+        self.deletions.is_under_way(space) || self.restores.has_closed(space)
+    }
+
     pub fn has_deletion_under_way(&self) -> bool {
         self.deletions.any_is_under_way()
     }

@@ -106,6 +106,9 @@ impl Shard {
         if searched != before {
             self.life.restores.searched.insert(space.clone(), searched);
         }
+        if was_closed && !self.life.restores.has_closed(space) {
+            self.bring_to_its_release(context, space);
+        }
         if !was_closed && self.life.restores.has_closed(space) {
             self.channels.close_those_watching(space);
             self.end_turn(context, space);

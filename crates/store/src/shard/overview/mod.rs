@@ -4,6 +4,7 @@ mod meter;
 mod roster;
 
 use std::collections::BTreeSet;
+use std::ops::Bound;
 
 use tidewell_model::{Millis, Name};
 
@@ -28,7 +29,10 @@ impl Overview {
 
     pub fn track(&mut self, space: &Name, old: &Header, new: &Header, config: &Config) {
         let adjust = |total: &mut u64, part: &dyn Fn(&Header) -> u64| *total = *total + part(new) - part(old);
-        adjust(&mut self.totals.spaces, &|header| u64::from(!header.is_blank() && !header.is_stand_in()));
+        let is_counted = |header: &Header| !header.is_blank() && !header.is_stand_in();
+        if is_counted(old) != is_counted(new) && *space != Name::library() {
+            adjust(&mut self.totals.spaces, &|header| u64::from(is_counted(header)));
+        }
         adjust(&mut self.totals.leases, &|header| u64::from(header.lease.is_some()));
         adjust(&mut self.totals.pending_events, &|header| header.pending_events);
         adjust(&mut self.totals.pending_effects, &Header::pending_effects);
@@ -49,6 +53,12 @@ impl Overview {
 
     pub fn spaces(&self) -> u64 {
         self.totals.spaces
+    }
+
+    /// Those in use whose names have the prefix.
+    pub fn under<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = &'a Name> {
+        let from = self.roster.all.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
+        from.take_while(move |name| name.starts_with(prefix))
     }
 
     pub fn with_faults(&self) -> &BTreeSet<Name> {

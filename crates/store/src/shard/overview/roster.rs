@@ -15,7 +15,7 @@ use crate::shard::Shard;
 
 #[derive(Debug, Default)]
 pub struct Roster {
-    all: BTreeSet<Name>,
+    pub(super) all: BTreeSet<Name>,
     with_usage: BTreeSet<Name>,
     pub(in crate::shard) failing: BTreeSet<Name>,
     /// Of those, with their failed queries.

@@ -115,6 +115,7 @@ impl Shard {
             is_being_counted: self.quota.counts.is_checking(space),
             can_be_counted: !self.quota.counts.has_failed(space),
             keyring: &self.config.keyring,
+            rollouts: &self.rollout.rollouts,
             executors: context.executors,
             is_watched: self.channels.is_watched(space),
             is_logged: self.recorder.covers(space),
@@ -237,6 +238,7 @@ impl Shard {
         self.chores.track(space, old, new, &self.config);
         if !new.shares_cold_with(old) {
             self.life.track(space, old, new);
+            self.rollout.track(space, old, new);
             self.outbound.track(space, old.cold.http.requests, new.cold.http.requests);
             if old.is_stand_in() && new.outbox_rows > 0 {
                 self.drain.unlisted.add(space, 0);

@@ -46,12 +46,13 @@ impl Shard {
             self.save_settings(context, first);
         }
         self.on_new_settings();
+        self.copy_settings_if_due(context);
     }
 
     /// Also as the shard opens. Each concern decodes its topic here.
     pub(in crate::shard) fn on_new_settings(&mut self) {
         self.recorder = crate::shard::Recorder::new(&self.settings);
-        tracing::debug!(first = self.range.first, revision = self.settings.revision, "a shard has settings");
+        self.note_rollouts(&self.settings.clone());
     }
 
     /// Answers once they, or later ones, have committed.

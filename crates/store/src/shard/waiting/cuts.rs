@@ -6,6 +6,7 @@
 use tidewell_model::backup::{CutStep, LONGEST_HOLD, Part, Pin, PinnedRead};
 use tidewell_model::era::Era;
 use tidewell_model::message::ReadJob;
+use tidewell_model::release::ReleaseRequest;
 use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::storage::Table;
 use tidewell_model::{HashSet, Millis, wire::LaneId};
@@ -34,11 +35,13 @@ impl CutHold {
     /// A client may write because of what it has seen in another space, so its writes wait as deliveries do.
     pub fn holds_back(&self, request: &Request) -> bool {
         use Request::*;
+        // No space may have a release in a backup whose library lacks it.
+        let adds_a_release = || matches!(request, Releases(it) if matches!(**it, ReleaseRequest::Add { .. }));
         self.is_on()
-            && matches!(
+            && (matches!(
                 request,
                 Deliver(_) | Post { .. } | Hook(_) | Commit(_) | Guarded(..) | Delete { .. } | Restore(..)
-            )
+            ) || adds_a_release())
     }
 }
 

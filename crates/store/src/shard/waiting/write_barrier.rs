@@ -117,9 +117,15 @@ impl Shard {
         space: &Name,
         request: &Request,
     ) -> Result<Option<Reason>> {
-        use Request::{Commit, Deploy, RemoveProgram, Upgrade};
-        let can_outdate_a_wave =
-            matches!(request.unguarded(), Commit(_) | Deploy { .. } | Upgrade { .. } | RemoveProgram(_));
+        use Request::{Commit, Deploy, DeployAll, RemoveProgram, Upgrade};
+        let can_outdate_a_wave = matches!(
+            request.unguarded(),
+            Commit(_)
+                | Deploy { .. }
+                | DeployAll { is_rehearsal: false, .. }
+                | Upgrade { .. }
+                | RemoveProgram(_)
+        );
         // A party whose turn has come must be through before the next one's.
         let has_its_turn =
             self.waiting.is_serving_a_line && self.waiting.alternation.deadline(space).is_some();

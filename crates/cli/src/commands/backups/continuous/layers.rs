@@ -189,7 +189,7 @@ impl RunReader<'_> {
             }
             let ((name, table, key, write), rest): (Record<'_>, _) = postcard::take_from_bytes(&self.rest)?;
             if !name.is_empty() {
-                let space = Name::new(name)?;
+                let space = Name::stored(name)?;
                 let hash = space.space_hash();
                 let counts = self.wanted.contains(hash) && !self.hidden.iter().any(|it| it.contains(hash));
                 self.space = counts.then_some((hash, space));

@@ -1,0 +1,54 @@
+// The prefixes that have releases, and how far the spaces of one have got.
+import { address } from "./address.js";
+import type { Api } from "./api.js";
+import { badge, code, count, exactly, figures, folded, group, h, row, table, time } from "./dom.js";
+import { polled } from "./view.js";
+
+type InForce = { release: number; percent: number };
+type Prefix = { prefix: string; inForce: InForce[]; secrets: string[] };
+type Release = InForce &
+  Record<"createdAt" | "spaces" | "failures", number> & { programs: Record<string, string> };
+type Progress = Record<"others" | "moving" | "refused", number> & {
+  releases: Release[];
+  refusals: { space: string; message: string }[];
+};
+
+const HEADINGS = ["Release", "In force for", "Spaces", "Failures", "Programs", "Created"];
+
+function drawPrefix({ prefix, inForce, secrets }: Prefix) {
+  const link = h("a", { href: address("Releases", "", { prefix }) }, prefix ? exactly(prefix) : "All spaces");
+  return row(link, inForce.map((it) => `${it.release} (${it.percent}%)`).join(", "), secrets.join(", "));
+}
+
+function drawRelease({ release, percent, spaces, failures, programs, createdAt }: Release) {
+  const codes = Object.entries(programs).map(([name, hash]) => `${name}  ${hash.slice(0, 12)}`);
+  return row(
+    `${release}`,
+    percent > 0 && badge(`${percent}%`, "good"),
+    count(spaces),
+    failures > 0 ? badge(count(failures), "bad") : "0",
+    folded(count(codes.length), codes.join("\n")),
+    time(createdAt),
+  );
+}
+
+function drawProgress({ releases, others, moving, refused, refusals }: Progress) {
+  const drawRefusal = ({ space, message }: Progress["refusals"][number]) =>
+    row(h("a", { href: address("Programs", space) }, code(space)), message);
+  return group(
+    figures({ "Still moving": count(moving), Refused: count(refused), "With none of these": count(others) }),
+    table(HEADINGS, releases.map(drawRelease), "The prefix has no release."),
+    refusals.length > 0 && table(["Space", "Why it keeps what it has"], refusals.map(drawRefusal), ""),
+  );
+}
+
+export function releases(api: Api) {
+  const prefix = new URLSearchParams(location.hash.slice(1)).get("prefix");
+  const nothing = "No prefix has a release. `tidewell deploy --prefix` makes one.";
+  const list = polled<{ prefixes: Prefix[] }>(api, "Prefixes", "/v1/prefixes", ({ prefixes }) =>
+    table(["Prefix", "In force", "Secrets"], prefixes.map(drawPrefix), nothing),
+  );
+  if (prefix === null) return [list];
+  const path = `/v1/releases?${new URLSearchParams({ prefix })}`;
+  return [list, polled(api, `Releases of ${prefix || "all spaces"}`, path, drawProgress)];
+}

@@ -1,0 +1,303 @@
+//! Releases: a project's programs under a number, for all spaces whose names have a prefix.
+//!
+//! The cluster's settings say which is in force, and each shard's leader moves its spaces to it. Code and history are kept
+//! once, in the [library](Name::library). See `journal/releases.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::program::{Code, Manifest, Program};
+use crate::request::Secret;
+use crate::settings::{Setting, Topic};
+use crate::{ApiError, CodeHash, ErrorCode, Name, SpaceHash, Text, UnixMs, ids};
+
+/// Of each prefix.
+pub const KEPT_RELEASES: u64 = 100;
+/// Of the spaces that cannot take a release, so many are named.
+pub const NAMED_REFUSALS: usize = 20;
+/// Why a release has to be added again.
+pub const CODE_WAS_SWEPT: &str = "another release has been added meanwhile";
+
+/// What the names of a release's spaces start with. It may be empty.
+pub fn parse_prefix(text: &str) -> Result<Text, ApiError> {
+    if text.is_empty() || Name::new(text).is_ok() {
+        return Ok(text.into());
+    }
+    let message = format!(
+        "no space's name starts with {:?}: give the start of the names, without a wildcard",
+        ids::excerpt(text)
+    );
+    Err(ApiError::new(ErrorCode::InvalidName, message))
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReleasedProgram {
+    pub program: Program,
+    /// See [`Code::may_set_keyed_timers`].
+    pub may_set_keyed_timers: bool,
+}
+
+pub type Programs = BTreeMap<Name, ReleasedProgram>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Release {
+    pub prefix: Text,
+    pub number: u64,
+    /// Of all the rest, and never 0. Another cluster may give other programs the same number.
+    pub id: u64,
+    pub programs: Programs,
+}
+
+impl Release {
+    pub fn new(prefix: Text, number: u64, programs: Programs) -> Self {
+        let bytes = postcard::to_stdvec(&(&prefix, number, &programs)).expect("programs encode");
+        Self { prefix, number, id: xxh3_64(&bytes) | 1, programs }
+    }
+
+    pub fn codes(&self) -> BTreeSet<CodeHash> {
+        self.programs.values().map(|it| it.program.code).collect()
+    }
+}
+
+/// A part of a prefix's spaces, in hundredths of a percent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share(u16);
+
+impl Share {
+    pub const ALL: Self = Self(10_000);
+
+    pub fn of_percent(percent: f64) -> Result<Self, ApiError> {
+        if (0.01..=100.0).contains(&percent) {
+            return Ok(Self((100.0 * percent).round() as u16));
+        }
+        Err(ApiError::new(
+            ErrorCode::BadRequest,
+            format!("`percent` must be from 0.01 to 100, not {percent}"),
+        ))
+    }
+
+    pub fn percent(self) -> f64 {
+        f64::from(self.0) / 100.0
+    }
+
+    /// It goes by the name alone, and not by the hash that places the space, so a trial loads all lanes alike.
+    pub fn has(self, space: &Name) -> bool {
+        xxh3_64_with_seed(space.as_bytes(), 1) % u64::from(Self::ALL.0) < u64::from(self.0)
+    }
+}
+
+/// What is in force under a prefix.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rollout {
+    /// For the spaces outside the trial.
+    pub base: Option<Arc<Release>>,
+    pub trial: Option<(Arc<Release>, Share)>,
+    /// As the store has encrypted them.
+    pub secrets: BTreeMap<Name, Bytes>,
+}
+
+impl Setting for Rollout {
+    const TOPIC: Topic = Topic::Releases;
+}
+
+impl Rollout {
+    /// It ends any other trial.
+    pub fn begin(&mut self, release: Arc<Release>, share: Share) {
+        self.base = if share == Share::ALL { Some(release.clone()) } else { self.base.take() };
+        self.trial = (self.base.as_ref() != Some(&release)).then_some((release, share));
+    }
+
+    /// The trial's first.
+    pub fn releases(&self) -> impl Iterator<Item = &Arc<Release>> {
+        self.trial.iter().map(|(release, _)| release).chain(&self.base)
+    }
+
+    fn release_for(&self, space: &Name) -> Option<&Arc<Release>> {
+        let trial = self.trial.as_ref().filter(|(_, share)| share.has(space));
+        trial.map(|(release, _)| release).or(self.base.as_ref())
+    }
+}
+
+/// By prefix. Where several fit a space, the longest that has something for it counts.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Rollouts(pub BTreeMap<Text, Rollout>);
+
+impl Rollouts {
+    pub fn of(settings: &crate::settings::Settings) -> Self {
+        Self(settings.all().collect())
+    }
+
+    /// The longest prefix first.
+    fn over<'a>(&'a self, space: &Name) -> impl Iterator<Item = &'a Rollout> {
+        (0..=space.len()).rev().filter_map(move |length| self.0.get(&space[..length]))
+    }
+
+    pub fn cover(&self, space: &Name) -> bool {
+        !self.0.is_empty() && self.over(space).next().is_some()
+    }
+
+    pub fn release_for(&self, space: &Name) -> Option<&Arc<Release>> {
+        self.over(space).find_map(|rollout| rollout.release_for(space))
+    }
+
+    pub fn secret_for(&self, space: &Name, name: &Name) -> Option<&Bytes> {
+        self.over(space).find_map(|rollout| rollout.secrets.get(name))
+    }
+
+    pub fn codes(&self) -> BTreeSet<CodeHash> {
+        self.0.values().flat_map(Rollout::releases).flat_map(|release| release.codes()).collect()
+    }
+}
+
+/// From version 6. All but the last two are for the library. Each says which [`ReleaseAnswer`] it gets.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReleaseRequest {
+    /// `Done`. It is kept at least until the next release is added.
+    Shelve(Arc<Code>),
+    /// `Release`: the prefix's last if that has these programs, or else a new one with a number above `after`.
+    /// If the numbers that spaces have are known, older releases that none has are forgotten.
+    Add { prefix: Text, programs: Programs, after: u64, in_use: Option<BTreeSet<u64>> },
+    /// `Code`.
+    Code(CodeHash),
+    /// `Release`.
+    Get(Text, u64),
+    /// `History`, newest first.
+    History(Text),
+    /// `Encrypted`.
+    Encrypt(Secret),
+    /// `Done`, if the space could take the release now. It changes nothing.
+    Rehearse(Arc<Release>),
+    /// `Stranded`, if the space got these programs. A release also removes the others of the one before it.
+    Stranded { programs: BTreeMap<Name, Manifest>, is_release: bool },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReleaseAnswer {
+    Done,
+    Release(Arc<Release>),
+    Code(Arc<Code>),
+    History(Vec<Summary>),
+    Encrypted(Bytes),
+    /// The flag says that the space has more work than was looked at.
+    Stranded(Vec<Stranded>, bool),
+    /// With the shard's last hash, and how many lanes its leader has.
+    Tally(Tally, (SpaceHash, usize)),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub number: u64,
+    pub created_at: UnixMs,
+    pub programs: Vec<(Name, CodeHash)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Work {
+    Event,
+    Timer,
+    /// That of an HTTP request or of a delayed send.
+    Reply,
+}
+
+/// Pending work of one kind that a release would leave without its handler.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stranded {
+    pub kind: Work,
+    pub program: Name,
+    pub stream: Text,
+    pub count: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counts {
+    pub spaces: u64,
+    /// Those that the spaces have got since they took the release, and still have.
+    pub failures: u64,
+}
+
+/// How far the spaces under a prefix have got.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// By the number of the prefix's release that they have.
+    pub releases: BTreeMap<u64, Counts>,
+    /// Those that have none of them.
+    pub others: u64,
+    /// Those that their leader has yet to look at. They are in none of the counts above.
+    pub unread: u64,
+    /// Those that are to have another of its releases, and have not been refused it for good.
+    pub moving: u64,
+    pub refused: u64,
+    /// The first by name that have been refused, for good or for now, and why.
+    pub refusals: BTreeMap<Name, String>,
+}
+
+impl Tally {
+    pub fn note_refusal(&mut self, space: Name, reason: String) {
+        self.refusals.insert(space, reason);
+        if self.refusals.len() > NAMED_REFUSALS {
+            self.refusals.pop_last();
+        }
+    }
+
+    pub fn and(mut self, other: Self) -> Self {
+        for (number, Counts { spaces, failures }) in other.releases {
+            let counts = self.releases.entry(number).or_default();
+            *counts = Counts { spaces: counts.spaces + spaces, failures: counts.failures + failures };
+        }
+        other.refusals.into_iter().for_each(|(space, reason)| self.note_refusal(space, reason));
+        Self {
+            others: self.others + other.others,
+            unread: self.unread + other.unread,
+            moving: self.moving + other.moving,
+            refused: self.refused + other.refused,
+            ..self
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn release(prefix: &str, number: u64) -> Arc<Release> {
+        Arc::new(Release::new(prefix.into(), number, Programs::new()))
+    }
+
+    fn spaces(prefix: &str) -> impl Iterator<Item = Name> {
+        (0..10_000).map(move |number| Name::new(&format!("{prefix}{number}")).unwrap())
+    }
+
+    #[test]
+    fn a_share_is_about_its_percent_and_a_larger_one_includes_it() {
+        let [few, more] = [5.0, 50.0].map(|percent| Share::of_percent(percent).unwrap());
+        assert!((400..600).contains(&spaces("t-").filter(|it| few.has(it)).count()));
+        assert!(spaces("t-").all(|it| (!few.has(&it) || more.has(&it)) && Share::ALL.has(&it)));
+    }
+
+    #[test]
+    fn the_longest_prefix_counts_where_it_has_a_release_for_the_space() {
+        let (mut rollouts, half) = (Rollouts::default(), Share::of_percent(50.0).unwrap());
+        rollouts.0.entry("t-".into()).or_default().begin(release("t-", 1), Share::ALL);
+        rollouts.0.entry("t-eu-".into()).or_default().begin(release("t-eu-", 1), half);
+        for space in spaces("t-eu-") {
+            let prefix = &rollouts.release_for(&space).unwrap().prefix;
+            assert_eq!(prefix, if half.has(&space) { "t-eu-" } else { "t-" });
+        }
+        assert_eq!(rollouts.release_for(&Name::new("t").unwrap()), None);
+    }
+
+    #[test]
+    fn a_trial_of_the_release_that_all_have_is_none() {
+        let (mut rollout, few) = (Rollout::default(), Share::of_percent(5.0).unwrap());
+        rollout.begin(release("", 1), Share::ALL);
+        rollout.begin(release("", 2), few);
+        assert_eq!(Vec::from_iter(rollout.releases().map(|it| it.number)), [2, 1]);
+        rollout.begin(release("", 1), few);
+        assert_eq!(Vec::from_iter(rollout.releases().map(|it| it.number)), [1]);
+    }
+}

@@ -1,0 +1,272 @@
+//! Brings a lane's spaces to the releases that the settings name: those in use one after another, in spare time, and a new
+//! one with its first call. All that it keeps follows from the settings and the spaces' rows, so any leader can go on.
+
+use tidewell_model::outbox::OutboxRow;
+use tidewell_model::program::sender_name;
+use tidewell_model::release::{Release, ReleaseAnswer, Rollouts, Tally};
+use tidewell_model::request::{Request, Response};
+use tidewell_model::settings::Settings;
+use tidewell_model::{ApiError, HashMap, Millis, Name, Text, mark};
+
+use super::agenda::Agenda;
+use super::chores::RETRY_AFTER;
+use super::{Shard, report};
+use crate::Context;
+use crate::format::Header;
+use crate::format::releases::{ADOPTED, Adoption};
+use crate::problem::{Problem, Result, absent_if_malformed};
+use crate::serve::involves_derived_values;
+
+/// Executors hear of a release through their maps, and get its code ready meanwhile.
+const HEAD_START_OF_EXECUTORS: Millis = 1_000;
+/// However little time is spare, and whatever else wants it.
+const ONE_AT_LEAST_EVERY: Millis = 100;
+const AGAIN_SOON: Millis = 100;
+/// By then the space may have been given the rights that it lacked.
+const AGAIN_AFTER_A_REFUSAL: Millis = 5_000;
+
+#[derive(Debug, Default)]
+struct Standing {
+    adoption: Option<Adoption>,
+    /// The id of the release that it could not take, and why.
+    refusal: Option<Box<(u64, ApiError)>>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct RolloutState {
+    pub rollouts: Rollouts,
+    /// Of the spaces in use under a prefix, once they have been looked at.
+    standings: HashMap<Name, Standing>,
+    /// By the monotonic clock.
+    due: Agenda,
+    /// The releases in force have changed since the last tick.
+    has_news: bool,
+    last_move_at: Millis,
+    /// When the library's copy of the settings is next to be written, if it may be behind.
+    copy_at: Option<Millis>,
+    pub has_secrets_to_reencrypt: bool,
+}
+
+impl RolloutState {
+    pub fn track(&mut self, space: &Name, old: &Header, new: &Header) {
+        let is_open = |header: &Header| header.cold.life.is_in_use && header.cold.life.restoring.is_none();
+        if is_open(old) != is_open(new) && self.rollouts.cover(space) {
+            self.standings.remove(space);
+            self.due.set(space, is_open(new).then_some(0));
+        }
+    }
+
+    pub fn any_is_due_by(&self, time: Millis) -> bool {
+        self.has_news || self.copy_at.is_some_and(|at| at <= time) || self.due.first_due(time).is_some()
+    }
+
+    fn is_current(&self, space: &Name) -> bool {
+        self.standings.get(space).is_some_and(|standing| {
+            let id = standing.adoption.as_ref().map(|it| it.id);
+            self.rollouts.release_for(space).is_none_or(|wanted| id == Some(wanted.id))
+        })
+    }
+}
+
+/// Whether a space that is not in use needs its release for this. A stranger's webhook never does.
+fn needs_programs(request: &Request, release: &Release, may_read: bool) -> bool {
+    match request.unguarded() {
+        Request::Post { program, .. } => release.programs.contains_key(program),
+        Request::Commit(_) | Request::Deploy { .. } | Request::DeployAll { is_rehearsal: false, .. } => true,
+        Request::SetSecret { value, .. } => value.is_some(),
+        Request::Read(selection) => may_read && involves_derived_values(selection),
+        Request::Watch { targets, .. } => may_read && targets.iter().any(|it| it.is_derived()),
+        Request::FindHolder | Request::Triggers(_) => may_read,
+        _ => false,
+    }
+}
+
+impl Shard {
+    pub(super) fn note_rollouts(&mut self, settings: &Settings) {
+        let (new, library, state) = (Rollouts::of(settings), Name::library().space_hash(), &mut self.rollout);
+        let mut secrets = new.0.values().flat_map(|it| it.secrets.values());
+        state.has_secrets_to_reencrypt = secrets.any(|row| self.config.keyring.is_behind(row));
+        // A shard that opens has no spaces yet, and each is due as it is taken in.
+        state.has_news |= new != state.rollouts && self.overview.spaces() > 0;
+        state.rollouts = new;
+        let has_library = self.range.contains(library) && self.config.lane.has(library);
+        state.copy_at = (has_library && settings.revision > 0).then_some(0);
+    }
+
+    pub(super) fn copy_settings_if_due(&mut self, context: &mut Context<'_>) {
+        if self.rollout.copy_at.is_some_and(|at| at <= context.now.mono) {
+            let settings = self.settings.clone();
+            let done = self.chore(context, &Name::library(), |edit| edit.programs().copy_settings(&settings));
+            self.rollout.copy_at = done.is_none().then_some(context.now.mono + RETRY_AFTER);
+        }
+    }
+
+    pub(super) fn roll_out(&mut self, context: &mut Context<'_>) {
+        self.copy_settings_if_due(context);
+        let (now, state) = (context.now.mono, &mut self.rollout);
+        if std::mem::take(&mut state.has_news) {
+            let prefixes = Vec::from_iter(state.rollouts.0.keys().cloned());
+            for space in prefixes.iter().flat_map(|prefix| self.overview.under(prefix)) {
+                if !state.is_current(space) {
+                    state.due.set(space, Some(now + HEAD_START_OF_EXECUTORS));
+                }
+            }
+        }
+        while let Some(space) = self.rollout.due.first_due(now) {
+            if !context.admission.has_spare_time() && now < self.rollout.last_move_at + ONE_AT_LEAST_EVERY {
+                return mark!("a rollout waits for spare time");
+            }
+            self.rollout.last_move_at = now;
+            let written = self.written_bytes;
+            self.bring_to_its_release(context, &space);
+            context.admission.on_rollout(self.written_bytes > written);
+        }
+    }
+
+    /// Whatever stands in the way is noted, and it is tried again.
+    pub(super) fn bring_to_its_release(&mut self, context: &mut Context<'_>, space: &Name) {
+        let Err(problem) = self.take_release(context, space) else {
+            return self.rollout.due.set(space, None);
+        };
+        mark!("a space cannot take its release");
+        let error = match report(context, space, problem) {
+            tidewell_model::request::Refusal::Error(error) => error,
+            _ => return self.rollout.due.set(space, Some(context.now.mono + RETRY_AFTER)),
+        };
+        let (state, pause) =
+            (&mut self.rollout, if error.code.is_retryable() { AGAIN_SOON } else { AGAIN_AFTER_A_REFUSAL });
+        state.due.set(space, Some(context.now.mono + pause));
+        if let Some((standing, wanted)) =
+            state.standings.get_mut(space).zip(state.rollouts.release_for(space))
+        {
+            standing.refusal = Some(Box::new((wanted.id, error)));
+        }
+    }
+
+    fn take_release(&mut self, context: &mut Context<'_>, space: &Name) -> Result<()> {
+        if !self.rollout.rollouts.cover(space) {
+            return Ok(());
+        }
+        if !self.rollout.standings.contains_key(space) {
+            let (life, adopted) = self
+                .spaces
+                .read(context.txn, space, |header, rows| (header.cold.life, rows.get(&ADOPTED, &())))?;
+            if !life.is_in_use || life.restoring.is_some() {
+                return Ok(());
+            }
+            let adoption = absent_if_malformed(adopted)?.map(|it| it.adoption);
+            self.rollout.standings.insert(space.clone(), Standing { adoption, refusal: None });
+        }
+        if self.rollout.is_current(space) { Ok(()) } else { self.adopt(context, space) }
+    }
+
+    fn adopt(&mut self, context: &mut Context<'_>, space: &Name) -> Result<()> {
+        let Some(release) = self.rollout.rollouts.release_for(space).cloned() else { return Ok(()) };
+        let adoption = Some(self.edit(context, space, |edit| edit.programs().adopt(&release))?);
+        self.rollout.standings.insert(space.clone(), Standing { adoption, refusal: None });
+        Ok(())
+    }
+
+    /// Gives a space that is not in use its release, if `needs_it` says so.
+    fn begin_with_release(
+        &mut self,
+        context: &mut Context<'_>,
+        space: &Name,
+        needs_it: impl FnOnce(&Release, &Header) -> bool,
+    ) -> Result<()> {
+        let state = &self.rollout;
+        if state.rollouts.0.is_empty() || state.standings.contains_key(space) || *space == Name::library() {
+            return Ok(());
+        }
+        let Some(release) = state.rollouts.release_for(space) else { return Ok(()) };
+        let is_new = |header: &Header| {
+            !header.cold.life.is_in_use && !header.is_being_deleted() && header.cold.life.restoring.is_none()
+        };
+        if self.spaces.read(context.txn, space, |header, _| is_new(header) && needs_it(release, header))? {
+            mark!("a new space begins with its release");
+            self.adopt(context, space)?;
+        }
+        Ok(())
+    }
+
+    /// A read that names no tenant brings no deleted space back.
+    pub(super) fn welcome_call(
+        &mut self,
+        context: &mut Context<'_>,
+        space: &Name,
+        request: &Request,
+        names_tenant: bool,
+    ) -> Result<()> {
+        self.begin_with_release(context, space, |release, header| {
+            needs_programs(
+                request,
+                release,
+                names_tenant || header.cold.life.deletion.is_none_or(|it| it.seq == 0),
+            )
+        })
+    }
+
+    /// Only a letter that the release would take begins a space.
+    pub(super) fn welcome_letters(
+        &mut self,
+        context: &mut Context<'_>,
+        (source, target): (&Name, &Name),
+        rows: &[OutboxRow],
+    ) -> Result<()> {
+        let era = tidewell_model::era::Era::of(context.route.generation);
+        self.begin_with_release(context, target, |release, header| {
+            rows.iter().any(|row| {
+                row.parcel.letter().is_some_and(|(sender, letter)| {
+                    let named = sender_name(source, row.parcel.senders_tenant());
+                    let program = release.programs.get(&letter.program);
+                    letter.tenant.unwrap_or(0) == header.tenant(era)
+                        && program.is_some_and(|it| it.program.accepts_effects_from(&named, sender))
+                })
+            })
+        })
+    }
+
+    pub(super) fn tally(
+        &mut self,
+        context: &mut Context<'_>,
+        prefix: &Text,
+    ) -> std::result::Result<Response, Problem> {
+        let (state, mut tally) = (&self.rollout, Tally::default());
+        for space in self.overview.under(prefix) {
+            let Some(Standing { adoption, refusal }) = state.standings.get(space) else {
+                tally.unread += u64::from(!self.life.is_closed(space));
+                continue;
+            };
+            match adoption.as_ref().filter(|it| it.prefix == *prefix) {
+                Some(Adoption { number, last_failure, .. }) => {
+                    let counts = tally.releases.entry(*number).or_default();
+                    counts.spaces += 1;
+                    if self.overview.failing().contains(space) {
+                        let trouble =
+                            self.spaces.read(context.txn, space, |header, _| header.cold.trouble)?;
+                        let listed =
+                            trouble.listed_failures.min(trouble.last_failure.saturating_sub(*last_failure));
+                        counts.failures += listed + trouble.derived_errors + trouble.index_errors;
+                    }
+                }
+                None => tally.others += 1,
+            }
+            let wanted = state.rollouts.release_for(space).filter(|it| it.prefix == *prefix);
+            let Some(wanted) = wanted.filter(|wanted| adoption.as_ref().is_none_or(|it| it.id != wanted.id))
+            else {
+                continue;
+            };
+            let error = refusal.as_deref().filter(|(id, _)| *id == wanted.id).map(|(_, error)| error);
+            error.inspect(|error| tally.note_refusal(space.clone(), error.message.clone()));
+            *(if error.is_some_and(|it| !it.code.is_retryable()) {
+                &mut tally.refused
+            } else {
+                &mut tally.moving
+            }) += 1;
+        }
+        Ok(Response::Releases(Box::new(ReleaseAnswer::Tally(
+            tally,
+            (self.range.last, self.config.lane.count),
+        ))))
+    }
+}
