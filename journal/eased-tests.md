@@ -106,3 +106,10 @@ A second reader compared each test with the one that it replaced. None had its l
 
 `a_link_that_stays_slow_commits` gives a write eleven seconds, where the gateway waits for five. So it passed at 850 ms each way, while three real nodes answered every post with 503.
 With 750 ms, a35585d0 answered all 128 posts in about 3 s. At 5371aa9b, 60 of 72 got 503, though each ran once. Since 30228968, 10 do in the first 15 s, and then none. The links were delayed by proxies on loopback.
+
+## Made strict again after stacks
+
+| Test | Had become | Now |
+|---|---|---|
+| `the_room_for_compactions_is_enough_if_…` | Deleted, with the levels that it spoke of | `the_room_for_compactions_covers_each_job_…` holds every job of a compressed rewrite to the claim before it, and to the claim at a start. **It failed:** a job wrote 2.16 MB on a claim of 1.09. A stack whose largest run was one file found no place to be cut, and was merged whole, while the claim reckoned with a split. It is now cut by another run. A merge could also write a thousandth more than it read, so its claim has a sixteenth to spare. |
+| `fill_three_quarters` | Any claim above zero after a restart, for a third of the disk | At least the largest file. A third of the disk was the size of a leveled compaction, and is what stacks were built to end. The test above has the exact bound. |

@@ -143,10 +143,14 @@ mod tests {
         }
 
         fn used(folder: &Path) -> u64 {
+            Self::sizes(folder).sum()
+        }
+
+        fn sizes(folder: &Path) -> impl Iterator<Item = u64> {
             let files = std::fs::read_dir(folder.join("state")).unwrap();
             // A new file has two names for a moment.
             let files = files.flatten().filter(|file| file.path().extension().is_some());
-            files.flat_map(|file| file.metadata()).map(|about| about.len()).sum()
+            files.flat_map(|file| file.metadata()).map(|about| about.len())
         }
 
         fn room(&mut self) -> u64 {
@@ -223,7 +227,12 @@ mod tests {
         let peak = peak.join().unwrap();
         assert!(peak < DISK_BYTES, "{peak}");
         drop(store.0);
-        assert!(Store::open(store.2).0.room_to_compact() > 0);
+        let store = Store::open(store.2);
+        let largest_file = Store::sizes(store.2.path()).max().unwrap();
+        assert!(
+            store.0.room_to_compact() >= largest_file,
+            "a start claims room before the first measurement"
+        );
     }
 
     #[test]

@@ -123,12 +123,17 @@ impl Planner<'_> {
         self.splitting(stack).unwrap_or_else(|| vec![self.job(&stack.files, LAST_LEVEL)])
     }
 
-    /// Cuts the files of a large stack where those of its largest run begin. A deleted range cannot be cut.
+    /// Cuts the files of a large stack where those of its largest run of several begin. A deleted range cannot be cut.
     pub fn splitting(&self, stack: &Stack) -> Option<Vec<Job>> {
         if stack.bytes <= self.limits.stack_bytes() {
             return None;
         }
-        let starts = stack.runs().max_by_key(|run| bytes_of(*run))?.iter().skip(1).map(|file| &file.first);
+        let starts = stack
+            .runs()
+            .max_by_key(|run| (run.len() > 1, bytes_of(*run)))?
+            .iter()
+            .skip(1)
+            .map(|file| &file.first);
         let jobs = stack.files.iter().filter(|file| !file.deletes_a_range).filter_map(|file| {
             let cuts =
                 starts.clone().filter(|&it| file.first < *it && *it <= file.last).cloned().collect_vec();
@@ -160,7 +165,9 @@ impl Planner<'_> {
     pub fn claim(&self) -> u64 {
         let stacks = self.files.stacks.iter().map(|stack| {
             let after_a_split = stack.runs().flat_map(|run| run.iter().map(|file| file.bytes).max()).sum();
-            stack.bytes.min(self.limits.stack_bytes().max(after_a_split))
+            let merged = stack.bytes.min(self.limits.stack_bytes().max(after_a_split));
+            // Rows may compress worse among new neighbours, and more files have more indexes.
+            merged + merged / 16
         });
         let new = bytes_of(&self.files.new);
         new.min(self.most_merged_bytes()).max(new.min(self.batch_bytes()) + stacks.max().unwrap_or(0))

@@ -493,6 +493,51 @@ fn compactions_that_lag_claim_at_most_half_of_the_free_disk() {
     }
 }
 
+/// Its rows shrink to a fraction in the lower levels, so a claim that mistook either size for the other would show.
+#[test]
+fn the_room_for_compactions_covers_each_job_of_a_compressed_rewrite_whatever_the_limits_were_before() {
+    for [free_before, free] in [[10 << 20, 20 << 20], [20 << 20, 2 << 20], [1 << 30, 4 << 20]] {
+        let dir = tempfile::tempdir().unwrap();
+        let rocks = open(dir.path());
+        write_small_rows(&rocks, 40_000, &[7; 200]);
+        rocks.note_free_disk(free_before);
+        rocks.measure_headroom();
+        assert!(rocks.rewrite());
+        (0..3).for_each(|_| write_small_rows(&rocks, 20_000, &[7; 200]));
+        drop(rocks);
+        let rocks = open(dir.path());
+        let claimed_at_start = rocks.room_to_compact();
+        rocks.note_free_disk(free);
+
+        let mut written_in_all = 0;
+        rocks.measure_headroom();
+        let mut run = |jobs: Vec<plan::Job>| {
+            for job in &jobs {
+                rocks.measure_headroom();
+                let (before, claimed) = (rocks.files(), rocks.room_to_compact());
+                rocks.run_in_turn(job, 0).unwrap();
+                let after = rocks.files();
+                let written =
+                    files::bytes_of(after.all().filter(|it| before.all().all(|old| old.name != it.name)));
+                assert!(
+                    written <= claimed.min(claimed_at_start),
+                    "{written} of {claimed}, with {free} free: {job:?}"
+                );
+                written_in_all += written;
+            }
+            !jobs.is_empty()
+        };
+        while run(rocks.plan(|it| it.settling(false))) || run(Vec::from_iter(rocks.plan(|it| it.batch()))) {}
+        let unmerged =
+            |it: &plan::Planner<'_>| Some(it.whole(it.files.stacks.iter().find(|it| !it.is_merged())?));
+        while run(rocks.plan(unmerged).unwrap_or_default()) {}
+        assert!(
+            written_in_all > bytes_in_files(&rocks) && bytes_in_files(&rocks) < 100_000 * 50,
+            "all was compressed"
+        );
+    }
+}
+
 #[test]
 fn a_dropped_copy_loses_its_own_files_unread_and_no_other_is_rewritten() {
     let dir = tempfile::tempdir().unwrap();
