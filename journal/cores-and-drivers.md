@@ -71,6 +71,7 @@ Spaces share no row, so lanes need no order among them. A node of both roles has
 | `lane-N` | every node | The leader's rules, a scheduler and a sandbox runner, for the spaces that hash to it. It also indexes their applied rows in the write buffer, whoever leads them. |
 | `errands` | executors | As many as lanes. They run the functions of the indexes that are being built, and make their rows. No space gets all of them. |
 | `queries` | executors | As many again, shared alike. They run the watched queries of spaces that have many, on snapshots. |
+| `scouts` | executors | As many again, at low priority. They make the [first runs of cold handlers](scouts.md). |
 | `raft` | stores | The node's Raft groups, its tick and its output gate, and the controller. It deals committed entries' rows out to the lanes. |
 | `log` | stores | Writes the log, with one fsync for all that has gathered. |
 | `reader` | stores | Answers reads and loads from snapshots. A lane answers its own small loads while nine in ten of those do not wait for the disk. |

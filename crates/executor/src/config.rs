@@ -14,6 +14,8 @@ pub struct Config {
     pub watch_memory: WatchMemory,
     /// A space with so many different watched queries runs them on other threads. That takes more CPU, as those have no cache.
     pub topics_for_errands: usize,
+    /// Once a handler misses so many documents while other programs wait, cold handlers first run on other threads.
+    pub misses_for_scouts: usize,
     /// Documents, ranges and pages that may be on their way from the store at once. Each space
     /// may have a handful beyond it, so that a shard that is down cannot hold up the others.
     pub loads_in_flight: usize,
@@ -37,6 +39,7 @@ impl Config {
             memory_budget: 256 << 20,
             watch_memory: WatchMemory::new(128 << 20),
             topics_for_errands: 100,
+            misses_for_scouts: 12,
             loads_in_flight: 4096,
             derived_bytes: 4 << 20,
             least_delta_bytes: 1024,

@@ -106,6 +106,14 @@ fn seeds_in_which_no_trigger_follows_a_derived_value_keep_every_promise() {
 }
 
 #[test]
+fn cold_handlers_that_run_on_other_threads_keep_every_promise() {
+    let summary = run_all(0..20, tidewell_lab::sim::run_cold_seed);
+    for mark in ["a scout's run stands", "a scout's run is out of date", "a scout gives up"] {
+        assert!(summary.marks[&format!("executor: {mark}")] > 0, "{summary}");
+    }
+}
+
+#[test]
 fn a_half_of_a_split_keeps_its_leadership_only_if_nothing_has_come_between() {
     let summary = run_all(0..40, tidewell_lab::sim::run_splitting_seed);
     for mark in [

@@ -11,6 +11,7 @@ use tidewell_executor::{Errand, Executor};
 use tidewell_model::cluster::{MapChange, NodeInfo, Role};
 use tidewell_model::feed::Beat;
 use tidewell_model::message::CallId;
+use tidewell_model::near::IfQuick;
 use tidewell_model::program::{Code, Manifest};
 use tidewell_model::request::{CodeRef, Commit, Refusal, Request, Response};
 use tidewell_model::routing::Route;
@@ -47,6 +48,14 @@ fn route() -> Route {
         leader: None,
         replicas: vec![store_id()],
     }
+}
+
+fn if_quick(is_quick: &Rc<Cell<bool>>) -> IfQuick {
+    let is_quick = is_quick.clone();
+    Box::new(move |read| {
+        is_quick.get().then(read);
+        Duration::ZERO
+    })
 }
 
 struct Store {
@@ -101,17 +110,10 @@ impl Store {
                 )
             };
             let config = leaders::Config { boot: 1, machine: "machine".into(), shard, pending_bytes };
-            let is_quick = is_engine_quick.clone();
             Lane::new(
                 store_id(),
                 lane,
-                Some((
-                    Leaders::new(config),
-                    Box::new(move |read| {
-                        is_quick.get().then(read);
-                        Duration::ZERO
-                    }),
-                )),
+                Some((Leaders::new(config), if_quick(&is_engine_quick))),
                 executor(lane),
             )
         };

@@ -3,17 +3,21 @@
 pub mod build;
 pub mod listings;
 pub mod queries;
+pub mod scouts;
+pub mod short_runs;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_model::Name;
+use tidewell_model::near::IfQuick;
 use tidewell_model::program::Code;
 use tidewell_model::run::Runner;
 
 use crate::ids::SpaceId;
 use build::{BuildErrand, DoneBuildErrand};
 use queries::{DoneQueryErrand, QueryErrand};
+use scouts::{DoneScoutErrand, ScoutErrand};
 
 /// It takes no longer than one run may, and must come back to its executor, sooner or later.
 pub struct Errand {
@@ -28,6 +32,7 @@ pub enum Work {
     Queries(QueryErrand),
     /// Of no space.
     Prepare(Arc<Code>),
+    Scouts(ScoutErrand),
 }
 
 pub struct DoneErrand {
@@ -41,6 +46,7 @@ pub enum DoneWork {
     Build(DoneBuildErrand),
     Queries(DoneQueryErrand),
     Prepare,
+    Scouts(DoneScoutErrand),
 }
 
 impl Errand {
@@ -54,10 +60,15 @@ impl Errand {
 
     /// It takes milliseconds, and users wait for it.
     pub fn is_short(&self) -> bool {
-        matches!(self.work, Work::Queries(_))
+        matches!(self.work, Work::Queries(_) | Work::Scouts(_))
     }
 
-    pub fn run(self, runner: &mut impl Runner) -> DoneErrand {
+    /// It is part of a backlog, which must not slow other spaces.
+    pub fn is_of_scouts(&self) -> bool {
+        matches!(self.work, Work::Scouts(_))
+    }
+
+    pub fn run(self, runner: &mut impl Runner, if_quick: &IfQuick) -> DoneErrand {
         let (Self { sender, space, program, work }, mut cpu) = (self, Duration::ZERO);
         let work = match work {
             Work::Build(it) => DoneWork::Build(it.run(runner, (&space, &program), &mut cpu)),
@@ -66,6 +77,8 @@ impl Errand {
                 runner.prepare(&code);
                 DoneWork::Prepare
             }
+            // A handler's time counts only once it commits.
+            Work::Scouts(it) => DoneWork::Scouts(it.run(runner, &space, if_quick)),
         };
         DoneErrand { sender, program, cpu, work }
     }

@@ -11,23 +11,17 @@ use tidewell_model::index::IndexQuery;
 use tidewell_model::near::Snapshot;
 use tidewell_model::program::{Code, Program};
 use tidewell_model::request::QueryCall;
-use tidewell_model::run::{Blocked, Entry, Host, ListQuery, RunSpec, Runner, Step};
+use tidewell_model::run::{Blocked, Entry, Host, ListQuery, RunSpec, Runner};
 use tidewell_model::wave::{DerivedValue, IdRange};
-use tidewell_model::{DocId, EventErrorCode, Json, Name, Seq};
+use tidewell_model::{DocId, Json, Name, Seq};
 
 use super::listings::Listings;
+use super::short_runs::{LONG_ENOUGH, MOST_BYTES, MOST_ROWS, output_of};
 use crate::cache::listing::{range_of, range_read};
 use crate::cache::span::Span;
 use crate::ids::TopicId;
 use crate::index::rows::{RowSource, Rows, Section, answer_from};
-use crate::size::{MIB, Size};
-
-/// For one run. All are well within a run's limits, so that those need no second count here.
-const MOST_ROWS: usize = 1_024;
-const MOST_BYTES: usize = MIB;
-const LONGEST_RUN: Duration = Duration::from_millis(50);
-/// After this, or [`MOST_BYTES`] of results, it begins no other run.
-const LONG_ENOUGH: Duration = Duration::from_millis(10);
+use crate::size::Size;
 
 pub struct QueryErrand {
     pub departure: Departure,
@@ -87,7 +81,7 @@ impl QueryErrand {
             };
             let spec =
                 RunSpec { space, program: &call.program, config, bounds, code, entry: Entry::Query(&call) };
-            let outcome = outcome_of(runner, spec, &mut host);
+            let outcome = output_of(runner, spec, &mut host).map(|output| output.outcome);
             *cpu += runner.last_run_cpu();
             bytes += outcome.size();
             (
@@ -97,22 +91,6 @@ impl QueryErrand {
             )
         });
         DoneQueryErrand { departure: self.departure, fates: fates.collect() }
-    }
-}
-
-fn outcome_of(runner: &mut impl Runner, spec: RunSpec<'_>, host: &mut dyn Host) -> Option<DerivedValue> {
-    let mut step = runner.start(spec, host);
-    loop {
-        step = match step {
-            Step::Preempted(run) if runner.last_run_cpu() < LONGEST_RUN => runner.resume(run, host),
-            Step::Preempted(_) | Step::Blocked(_) => return None,
-            // Here its reads count as its own time, so it may pass on the space's thread.
-            Step::Finished(output) => {
-                let is_limited =
-                    matches!(&output.outcome, Err(it) if it.code == EventErrorCode::LimitExceeded);
-                return (!is_limited).then_some(output.outcome);
-            }
-        }
     }
 }
 

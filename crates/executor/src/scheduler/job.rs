@@ -14,6 +14,7 @@ use super::query::{Asker, Query, Watch};
 use super::slice::SLICE;
 use crate::cache::{CellIx, Edge, JobId};
 use crate::engine::RunKey;
+use crate::errands::scouts::ScoutedRun;
 use crate::loader::{Priority, Waiter, Want};
 use crate::memory_line::MemoryPlace;
 use crate::party::Party;
@@ -22,7 +23,7 @@ use crate::rare::has_a_blank;
 use crate::view::triggers::WantedBy;
 
 /// A job that misses more is in a loop, and is better off with batches, which another thread reads.
-const QUICK_LOADS: u16 = 16;
+pub(super) const QUICK_LOADS: u16 = 16;
 pub const LOSSES_ALLOWED: u32 = 3;
 /// With as many, a shield bears with loads for as long as a client's read may take.
 pub const LOSSES_OF_A_WHOLE_CALL: u32 = LOSSES_ALLOWED + 7;
@@ -117,6 +118,11 @@ pub struct Job {
     pub has_waited: bool,
     /// How many more of its misses may be loaded within its runs.
     pub quick_loads: u16,
+    /// How many have been.
+    pub quick_misses: u16,
+    /// It is sent away at most once.
+    pub was_scouted: bool,
+    pub scouted_run: Option<Box<ScoutedRun>>,
     /// How often it has waited for a single document, and for which last.
     pub lone_misses: u32,
     pub last_miss: Option<DocId>,
@@ -207,6 +213,9 @@ impl Job {
             has_waited: false,
             is_unasked: false,
             quick_loads: QUICK_LOADS,
+            quick_misses: 0,
+            was_scouted: false,
+            scouted_run: None,
             lone_misses: 0,
             last_miss: None,
             has_large_value: false,

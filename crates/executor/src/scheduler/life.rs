@@ -71,10 +71,15 @@ impl Scheduler {
     pub fn begin_step(&mut self, cx: &Context, id: JobId) -> bool {
         self.preempted.retain(|other| *other != id);
         self.set_aside.handlers.remove(&id);
+        let is_to_leave = self
+            .scouts
+            .used()
+            .is_some_and(|it| it.is_cold && it.may_take(&self[id], self.has_writers_in_line(), cx));
+        // Only loads that are waited for are held to their shares of the memory.
+        let loads_nothing = cx.is_short_of_memory() || is_to_leave;
         let job = &mut self[id];
         job.holding.note_move(cx.now);
-        if cx.is_short_of_memory() {
-            // Only loads that are waited for are held to their shares of it.
+        if loads_nothing {
             job.quick_loads = 0;
         }
         job.spoiled

@@ -3,6 +3,7 @@
 //! Events wait in the `queue`. A `job` is begun work, with an `attempt` whose reads the `host` answers; `life` starts, spoils and ends it, and `wait`
 //! parks it. `next` picks the one to take a step, by the `pace`. `long` has the line of long handlers, `reruns` that of watched queries,
 //! and `lead` says whose readers go first. `resting` and `spare` put work off, `shields` protects it, and `holdings` bounds what it keeps in memory.
+//! `scouting` sends cold handlers to other threads.
 
 pub mod attempt;
 mod holdings;
@@ -20,6 +21,8 @@ pub mod query;
 pub mod queue;
 pub mod reruns;
 pub mod resting;
+mod scouting;
+mod scouts;
 pub mod seeds;
 pub mod shields;
 pub mod slice;
@@ -65,6 +68,7 @@ pub struct Scheduler {
     unasked: usize,
     /// Those that the space has taken on and not answered, with a job or without.
     pub client_reads: usize,
+    scouts: Rare<scouts::Scouts>,
     no_neighbours_until: Millis,
     portion: Rare<spare::Portion>,
     /// About the greatest age of the events that it has lately started.
@@ -121,6 +125,10 @@ impl Scheduler {
 
     pub fn has_short_writer_ready(&self) -> bool {
         !self.ready_writers.is_empty()
+    }
+
+    fn has_writers_in_line(&self) -> bool {
+        self.has_short_writer_ready() || self.queue.has_startable()
     }
 
     pub fn ready_readers(&self) -> usize {

@@ -179,7 +179,8 @@ impl Scheduler {
     }
 
     pub fn has_short_handler(&self, cx: &Context) -> bool {
-        let may_start = cx.may_add_a_job(self.queue.busy - self.set_aside.handlers.len());
+        let may_start = cx.may_add_a_job(self.queue.busy - self.set_aside.handlers.len())
+            && !self.scouts.used().is_some_and(|it| it.are_full());
         !self.ready_writers.is_empty() || (self.queue.has_startable() && may_start)
     }
 

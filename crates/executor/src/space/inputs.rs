@@ -59,16 +59,19 @@ impl Space {
             DoneWork::Build(it) => self.deriver().on_build_errand(cx, it),
             DoneWork::Queries(it) => self.publisher().on_query_errand(cx, it),
             DoneWork::Prepare => {}
+            DoneWork::Scouts(it) => self.scheduler.on_scouts(&mut self.view, cx, it),
         }
     }
 
     pub fn has_output(&self) -> bool {
         self.view.loader.used().is_some_and(Loader::has_queued)
+            || self.scheduler.has_boarding_scouts()
             || self.watches.used().is_some_and(Watches::has_pushes)
     }
 
     pub fn flush(&mut self, cx: &mut Context) {
         self.send_loads(cx);
+        self.scheduler.let_scouts_leave(&self.view, cx);
         self.watches.if_used(|watches| watches.push_results(cx));
     }
 }

@@ -192,6 +192,24 @@ impl Space {
         let Some(code) = self.scheduler.prepare(&mut self.view, cx, &engine.runner, id, program.code) else {
             return Progress::Little;
         };
+        let entry = match &target {
+            Callee::Handler(event) => Entry::Handler(event),
+            Callee::Derived(name) => Entry::Derived(name),
+            Callee::Index(name, ids) => Entry::Index(name, ids),
+            Callee::Query(call) => Entry::Query(call),
+        };
+        let space = self.view.lease.name.clone();
+        let spec = RunSpec { space: &space, program: &name, config, bounds, code: &code, entry };
+        if let Some(scouted) = self.scheduler[id].scouted_run.take() {
+            if let Some((output, cpu)) = scouted.replay(spec, &mut self.host(id)) {
+                mark!("a scout's run stands");
+                cx.stats.runs += 1;
+                self.scheduler[id].run_cpu = cpu;
+                self.finish(cx, id, output);
+                return Progress::Ran;
+            }
+            mark!("a scout's run is out of date");
+        }
         let stand_in = self.scheduler.stands_in_for(id);
         if let Some(other) = stand_in.filter(|_| self.scheduler[id].slices > 0) {
             self.scheduler.line_up_as_long(id);
@@ -215,14 +233,6 @@ impl Space {
             // Only the end of a preempted run frees a place now, and it may be one of this space's.
             return self.resume_preempted(cx, engine);
         }
-        let entry = match &target {
-            Callee::Handler(event) => Entry::Handler(event),
-            Callee::Derived(name) => Entry::Derived(name),
-            Callee::Index(name, ids) => Entry::Index(name, ids),
-            Callee::Query(call) => Entry::Query(call),
-        };
-        let space = self.view.lease.name.clone();
-        let spec = RunSpec { space: &space, program: &name, config, bounds, code: &code, entry };
         let mut host = self.host(owner);
         let step = engine.runner.start(spec, &mut host);
         let lacks = host.lacks;

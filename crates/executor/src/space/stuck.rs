@@ -29,7 +29,7 @@ impl Space {
         self.scheduler.hold_needs(&mut self.view, id);
         if lacks.loads.is_empty() {
             self.wait_for_first_need(cx, id);
-        } else {
+        } else if !self.scheduler.send_scout(&mut self.view, cx, id, &lacks.loads) {
             let lone = if let [Want::Doc(ix)] = lacks.loads[..] { Some(ix) } else { None };
             self.scheduler.wait_for_loads(&mut self.view, id, lacks.loads);
             lone.into_iter().for_each(|ix| self.scheduler.load_neighbours(&mut self.view, cx, id, ix));

@@ -82,8 +82,8 @@ pub use self::timing::{
     run_two_wrong_clocks,
 };
 pub use self::trial::{
-    Passed, run_restoring_seed, run_seed, run_seed_with_consumers, run_seed_with_one_wrong_clock,
-    run_seed_with_wrong_clocks, run_splitting_seed, run_strained_seed,
+    Passed, run_cold_seed, run_restoring_seed, run_seed, run_seed_with_consumers,
+    run_seed_with_one_wrong_clock, run_seed_with_wrong_clocks, run_splitting_seed, run_strained_seed,
 };
 pub use self::troubled_recovery::run_troubled_recovery;
 pub use self::twins::run_twins;
@@ -124,6 +124,9 @@ pub struct Args {
     /// Checks only that no write, token or change feed crosses from one tenant of a name to another
     #[arg(long, group = "scenario")]
     tenants: bool,
+    /// Sends bursts into emptied caches, and cold handlers to other threads
+    #[arg(long, group = "scenario")]
+    cold: bool,
     /// Has clocks jump and miss suspends in every seed
     #[arg(long, group = "scenario")]
     wrong_clocks: bool,
@@ -219,6 +222,7 @@ fn simulate(args: &Args) -> Result<Summary> {
         _ if args.splitting => run_splitting_seed,
         _ if args.feeds => run_seed_with_consumers,
         _ if args.tenants => run_tenants,
+        _ if args.cold => run_cold_seed,
         _ if args.wrong_clocks => run_seed_with_wrong_clocks,
         _ if args.one_wrong_clock => run_seed_with_one_wrong_clock,
         _ if args.crowded => run_crowded,

@@ -91,6 +91,10 @@ pub fn run_seed_with_consumers(seed: u64) -> Result<Passed> {
     run_alone(simulate(seed, World::new(seed, |rng| Knobs { changes_kept: Some(keep), ..knobs(rng) })))
 }
 
+pub fn run_cold_seed(seed: u64) -> Result<Passed> {
+    run_alone(simulate(seed, World::new(seed, Knobs::cold)))
+}
+
 pub fn run_seed_with_wrong_clocks(seed: u64) -> Result<Passed> {
     run_alone(simulate(seed, World::new(seed, Knobs::with_wrong_clocks)))
 }

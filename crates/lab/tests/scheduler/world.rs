@@ -338,9 +338,13 @@ impl World {
                 node.executor.tick(now);
             }
             if !node.errands.is_empty() {
+                let reads_nothing: tidewell_model::near::IfQuick =
+                    Box::new(|_| unreachable!("no leader is near"));
                 let errand = node.errands.swap_remove(self.rng.random_range(0..node.errands.len()));
-                node.executor
-                    .on_errand(now, errand.run(&mut ScriptedRunner::new(1, self.library.script(true))));
+                node.executor.on_errand(
+                    now,
+                    errand.run(&mut ScriptedRunner::new(1, self.library.script(true)), &reads_nothing),
+                );
             }
             (0..self.setup.steps_per_ms)
                 .all(|_| metering(&mut self.most_visited, || node.executor.work(now)));

@@ -24,11 +24,18 @@ pub struct Standpoint<'a> {
 
 /// A space's documents and indexes' rows at one seq, for any thread to read. `None` if this copy cannot read them.
 pub trait Snapshot: Send + Sync {
-    fn get(&self, id: &DocId) -> Option<Option<Json>>;
+    fn load(&self, id: &DocId) -> Option<Option<Versioned>>;
+
+    fn get(&self, id: &DocId) -> Option<Option<Json>> {
+        self.load(id)?.map(|found| found.value).transpose().ok()
+    }
 
     /// It ends with the item that takes it to `limit`, which is not 0, or to `bytes`. Then there may be more.
     fn list(&self, range: &IdRange, reverse: bool, limit: u32, bytes: usize) -> Option<Page<(DocId, Json)>>;
 }
+
+/// The driver's: it makes a small read and times it. That fails if it would have to wait for the disk.
+pub type IfQuick = Box<dyn Fn(&mut dyn FnMut()) -> Duration>;
 
 pub trait NearLeader {
     /// A document, a stored derived value or a row of an index, as it is at exactly that seq.

@@ -11,6 +11,7 @@ use std::time::Duration;
 use tidewell_executor::{DoneErrand, Errand, Executor};
 use tidewell_model::cluster::MapChange;
 use tidewell_model::feed::Feed;
+use tidewell_model::near::IfQuick;
 use tidewell_model::request::Response;
 use tidewell_model::run::Runner;
 use tidewell_model::storage::View;
@@ -21,7 +22,7 @@ use tidewell_model::{Message, Millis, Name, NodeId, Now};
 use super::arrivals::Arrivals;
 use super::delegation::{News, Report};
 use super::leaders::{Leaders, Load};
-use super::near::{IfQuick, NearLeaders, Tap};
+use super::near::{NearLeaders, Tap};
 
 /// So many spaces go through each stage together, so that its code is fetched once for all. See `journal/executor-path.md`.
 const VISITED_TOGETHER: usize = 8;

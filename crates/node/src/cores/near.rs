@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidewell_model::feed::Feed;
 use tidewell_model::load::Versioned;
 use tidewell_model::message::CallId;
-use tidewell_model::near::{NearLeader, Snapshot, Standpoint};
+use tidewell_model::near::{IfQuick, NearLeader, Snapshot, Standpoint};
 use tidewell_model::request::{Request, Response};
 use tidewell_model::storage::View;
 use tidewell_model::wave::Wave;
@@ -15,9 +15,6 @@ use tidewell_model::{DocId, Message, Name, NodeId};
 use tidewell_store::Action;
 
 use super::leaders::Leaders;
-
-/// The driver's: it makes a small read and times it. That fails if it would have to wait for the disk.
-pub type IfQuick = Box<dyn Fn(&mut dyn FnMut()) -> Duration>;
 
 pub type Tap = Box<dyn Fn(&Message)>;
 

@@ -1,8 +1,8 @@
-//! The threads that do the executors' errands, so that indexes are built and watched queries run on all cores, and hold up no lane.
-//! Short errands have a pool of their own.
+//! The threads that do the executors' errands, so that indexes are built, and watched queries and cold handlers run, on all cores, and hold up no lane.
+//! Each of the three kinds has a pool of its own.
 //!
 //! The next errand is of the space that has the fewest running. No space gets the last thread, so slow functions
-//! do not keep other spaces' builds waiting.
+//! do not keep other spaces' builds waiting. Scouts may take all, since they give up a slow run.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -14,6 +14,10 @@ use tidewell_sandbox::Sandbox;
 
 use super::inbox::{Input, Lanes};
 use crate::cores::lane::LaneInput;
+use crate::store::if_quick;
+
+/// About a third of another thread's share of a core.
+const SCOUTS_NICENESS: i32 = 5;
 
 #[derive(Default)]
 struct Queue {
@@ -26,6 +30,7 @@ struct Queue {
 pub(super) struct Errands {
     long: Arc<Pool>,
     short: Arc<Pool>,
+    scouts: Arc<Pool>,
 }
 
 struct Pool {
@@ -36,30 +41,46 @@ struct Pool {
 
 impl Errands {
     pub fn start(lanes: &Arc<Lanes>, sandbox: &Sandbox) -> std::io::Result<Arc<Self>> {
-        let pool = |name| Pool::start(name, lanes, sandbox);
-        Ok(Arc::new(Self { long: pool("errands")?, short: pool("queries")? }))
+        let count = lanes.count().max(2);
+        let pool = |name, most_for_a_space, niceness| {
+            Pool::start(name, (count, most_for_a_space), niceness, lanes, sandbox)
+        };
+        Ok(Arc::new(Self {
+            long: pool("errands", count - 1, 0)?,
+            short: pool("queries", count - 1, 0)?,
+            scouts: pool("scouts", count, SCOUTS_NICENESS)?,
+        }))
     }
 
     pub fn add(&self, lane: usize, errand: Errand) {
-        let pool = if errand.is_short() { &self.short } else { &self.long };
+        let pool = match (errand.is_of_scouts(), errand.is_short()) {
+            (true, _) => &self.scouts,
+            (false, true) => &self.short,
+            (false, false) => &self.long,
+        };
         pool.queue.lock().waiting.push_back((lane, errand));
         pool.wanted.notify_one();
     }
 }
 
 impl Pool {
-    fn start(name: &str, lanes: &Arc<Lanes>, sandbox: &Sandbox) -> std::io::Result<Arc<Self>> {
-        let count = lanes.count().max(2);
-        let errands =
-            Arc::new(Self { queue: Mutex::default(), wanted: Condvar::new(), most_for_a_space: count - 1 });
+    fn start(
+        name: &str,
+        (count, most_for_a_space): (usize, usize),
+        niceness: i32,
+        lanes: &Arc<Lanes>,
+        sandbox: &Sandbox,
+    ) -> std::io::Result<Arc<Self>> {
+        let errands = Arc::new(Self { queue: Mutex::default(), wanted: Condvar::new(), most_for_a_space });
         for _ in 0..count {
             let (errands, lanes, sandbox) = (errands.clone(), lanes.clone(), sandbox.clone());
             std::thread::Builder::new().name(name.into()).spawn(move || {
-                let (mut runner, mut last) = (sandbox.runner(), None);
+                rustix::process::nice(niceness).ok();
+                let (mut runner, if_quick, mut last) = (sandbox.runner(), if_quick(), None);
                 loop {
                     let (lane, errand) = errands.next(last);
                     last = Some(errand.space().clone());
-                    let done = LaneInput::Errand(errand.run(&mut runner).into());
+                    let done = LaneInput::Errand(errand.run(&mut runner, &if_quick).into());
                     lanes.threads[lane].inbox.put(Input::Other(done.into()));
                 }
             })?;

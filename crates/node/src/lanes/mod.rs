@@ -21,9 +21,9 @@ use self::inbox::{Input, Lanes, Thread};
 use crate::allocator;
 use crate::cores::lane::{Lane, LaneInput};
 use crate::cores::leaders::{self, Leaders};
-use crate::cores::near::IfQuick;
 use crate::cores::vitals;
 use crate::stop::Stop;
+use crate::store::if_quick;
 use crate::switchboard::Switchboard;
 use crate::test_engine::FakeTime;
 use crate::usage::thread_cpu_time;
@@ -71,10 +71,7 @@ pub(crate) fn start(
                 trail::keep(trail_bytes);
             }
             let executor = executing.map(|(config, sandbox)| Executor::new(config, sandbox.runner()));
-            let board = switchboard.clone();
-            let if_quick: IfQuick =
-                Box::new(move |read| board.parts().duty.store.iter().map(|it| it.if_quick(read)).sum());
-            let lane = Lane::new(me, id, leading.map(|config| (Leaders::new(config), if_quick)), executor);
+            let lane = Lane::new(me, id, leading.map(|config| (Leaders::new(config), if_quick())), executor);
             drive(lane, index, &lanes, &switchboard, errands.as_deref(), fake_time.as_deref())
         })
     })

@@ -24,6 +24,7 @@ use tidewell_replica::{Engine, LogBatch, SnapshotJob, WriteError};
 use tidewell_sandbox::Sandbox;
 
 use self::inbox::{Input, StoreInbox};
+pub(crate) use self::readers::if_quick;
 pub use self::requests::AllowedHost;
 use self::requests::Requester;
 pub(crate) use self::reserve::Reserve;

@@ -11,6 +11,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use tidewell_gateway::FIRST_LANE;
 use tidewell_model::load::{self, Load::Doc};
 use tidewell_model::message::ReadJob;
+use tidewell_model::near::IfQuick;
 use tidewell_model::request::Request;
 use tidewell_model::storage::{SharedView as Snapshot, View};
 use tidewell_model::{Message, Millis, NodeId, SpaceHash, wire};
@@ -129,14 +130,15 @@ fn is_small_load(job: &ReadJob) -> bool {
     matches!(&job.request, Request::Load(it) if it.loads.len() <= SMALL_LOAD && it.loads.iter().all(is_one_row))
 }
 
-impl StoreInbox {
-    /// See [`crate::cores::near::IfQuick`].
-    pub fn if_quick(&self, read: &mut dyn FnMut()) -> Duration {
+pub(crate) fn if_quick() -> IfQuick {
+    Box::new(|read| {
         let began = Instant::now();
         from_memory(read);
         began.elapsed()
-    }
+    })
+}
 
+impl StoreInbox {
     /// Adds the answers to those loads that need no other thread to `replies`.
     pub fn load(
         &self,

@@ -1,6 +1,7 @@
 //! Events whose holder is on their leader's lane.
 
 mod pool;
+mod scouts;
 mod slow_disk;
 
 use tidewell_model::event::Outcome;
@@ -109,6 +110,12 @@ impl Store {
             );
             self.round(0, [LaneInput::Message(store_id(), served.message)]);
         }
+    }
+
+    fn run_errands(&mut self, runner: &mut SandboxRunner) {
+        let if_quick = if_quick(&self.is_engine_quick);
+        let done = Vec::from_iter(self.errands.drain(..).map(|it| it.run(runner, &if_quick)));
+        self.round(0, done.into_iter().map(|it| LaneInput::Errand(it.into())));
     }
 
     /// As `pass`, while the first lane gets its loads and what the store sends to itself.

@@ -57,8 +57,7 @@ fn a_result_that_was_away_during_a_deploy_is_followed_by_that_of_the_new_code() 
     let mut runner = sandbox.runner();
     for _ in 0..20 {
         store.serve(50);
-        let done = Vec::from_iter(store.errands.drain(..).map(|it| it.run(&mut runner)));
-        store.round(0, done.into_iter().map(|it| LaneInput::Errand(it.into())));
+        store.run_errands(&mut runner);
     }
     assert_eq!(store.results(), vec![Json::of(&14); WATCHES]);
 }

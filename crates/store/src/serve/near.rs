@@ -1,7 +1,7 @@
 //! A leader's space at one seq, for its holder's errands.
 
 use tidewell_model::ids::INDEX_ROWS;
-use tidewell_model::load::Page;
+use tidewell_model::load::{Page, Versioned};
 use tidewell_model::near::Snapshot;
 use tidewell_model::storage::View;
 use tidewell_model::wave::IdRange;
@@ -24,8 +24,8 @@ impl<V: View> NearSnapshot<V> {
 }
 
 impl<V: View + Send + Sync> Snapshot for NearSnapshot<V> {
-    fn get(&self, id: &DocId) -> Option<Option<Json>> {
-        self.rows().value_or_row(id).ok()?.map(|found| found.value).transpose().ok()
+    fn load(&self, id: &DocId) -> Option<Option<Versioned>> {
+        self.rows().value_or_row(id).ok()
     }
 
     fn list(&self, range: &IdRange, reverse: bool, limit: u32, bytes: usize) -> Option<Page<(DocId, Json)>> {

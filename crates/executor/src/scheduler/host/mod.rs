@@ -58,6 +58,7 @@ pub struct RunHost<'a> {
     seeding: &'a Option<Seeding>,
     near: Option<(&'a dyn NearLeader, Standpoint<'a>)>,
     quick_loads: &'a mut u16,
+    quick_misses: &'a mut u16,
     loads: &'a mut u64,
     pub lacks: Lacks,
 }
@@ -151,6 +152,7 @@ impl RunHost<'_> {
             Some(found) => {
                 mark!("a miss is loaded within its run");
                 *self.quick_loads -= 1;
+                *self.quick_misses = self.quick_misses.saturating_add(1);
                 *self.loads += 1;
                 self.cache.fill_with(ix, found);
             }
@@ -400,6 +402,7 @@ impl Scheduler {
         RunHost {
             near: view.lease.near.as_deref().map(|leader| (leader, at)),
             quick_loads: &mut job.quick_loads,
+            quick_misses: &mut job.quick_misses,
             loads: &mut self.uncounted_loads,
             cache: &mut view.cache,
             members,

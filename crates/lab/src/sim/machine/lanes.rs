@@ -9,12 +9,12 @@ use tidewell_executor::{Config, Errand, Executor};
 use tidewell_gateway::Backend;
 use tidewell_model::cluster::NodeInfo;
 use tidewell_model::feed::Beat;
+use tidewell_model::near::IfQuick;
 use tidewell_model::time::TICK;
 use tidewell_model::wire::LaneId;
 use tidewell_model::{Millis, limits, mark};
 use tidewell_node::cores::lane::{Lane, LaneInput};
 use tidewell_node::cores::leaders::{self, Leaders};
-use tidewell_node::cores::near::IfQuick;
 use tidewell_node::cores::vitals::{Vitals, Watchdog};
 use tidewell_replica::memory::MemorySnapshot;
 
@@ -23,9 +23,12 @@ use super::port::Port;
 use super::progress::Progress;
 use super::runner::SeededRunner;
 use super::store::{RETENTION, SimStore};
+use crate::sim::world::World;
 
 const CHECK_INTERVAL: Millis = 50;
 const LONGEST_ERRAND: Millis = 40;
+/// In percent.
+const QUICK_LOADS_OF_ERRANDS: u32 = 95;
 
 type Input = LaneInput<MemorySnapshot>;
 
@@ -43,6 +46,16 @@ struct Thread {
     cold_spaces: ColdSpaces,
 }
 
+fn if_quick(world: &Arc<World>, percent: u32) -> IfQuick {
+    let world = world.clone();
+    Box::new(move |read| {
+        if world.rng().random_ratio(percent, 100) {
+            read();
+        }
+        Duration::ZERO
+    })
+}
+
 pub struct SimLanes {
     port: Arc<Port>,
     threads: Vec<Thread>,
@@ -57,6 +70,7 @@ impl SimLanes {
             let config = Config {
                 memory_budget: knobs.executor_memory,
                 topics_for_errands: knobs.topics_for_errands,
+                misses_for_scouts: knobs.topics_for_errands.min(Config::new(0, 0).misses_for_scouts),
                 loads_in_flight: knobs.loads_in_flight,
                 derived_bytes: knobs.derived_bytes,
                 least_delta_bytes: 0,
@@ -84,13 +98,7 @@ impl SimLanes {
                     tidewell_store::Keyring::new(b"secret", None),
                 )
             };
-            let (machine, world) = (info.machine.clone(), port.world.clone());
-            let if_quick: IfQuick = Box::new(move |read| {
-                if world.rng().random_ratio(world.knobs.quick_loads_percent, 100) {
-                    read();
-                }
-                Duration::ZERO
-            });
+            let machine = info.machine.clone();
             (
                 Leaders::new(leaders::Config {
                     boot: port.boot,
@@ -98,7 +106,7 @@ impl SimLanes {
                     shard,
                     pending_bytes: knobs.pending_bytes,
                 }),
-                if_quick,
+                if_quick(&port.world, knobs.quick_loads_percent),
             )
         };
         let thread = |index| {
@@ -190,9 +198,11 @@ impl SimLanes {
                 continue;
             }
             for (_, errand) in thread.errands.extract_if(.., |(done_at, _)| *done_at <= now.mono) {
-                thread
-                    .inbox
-                    .push(LaneInput::Errand(errand.run(&mut SeededRunner::new(world.clone())).into()));
+                thread.inbox.push(LaneInput::Errand(
+                    errand
+                        .run(&mut SeededRunner::new(world.clone()), &if_quick(world, QUICK_LOADS_OF_ERRANDS))
+                        .into(),
+                ));
             }
             if at < thread.rests_until && !thread.inbox.iter().any(LaneInput::is_urgent) {
                 if !thread.inbox.is_empty() {

@@ -195,6 +195,23 @@ impl Knobs {
         Self { faults, rate, length, shard_cache_bytes: 64 * MIB, idle_after: 30_000, ..drawn }
     }
 
+    /// Bursts meet emptied caches on nodes of both roles, and each miss sends its handler to another thread.
+    pub fn cold(rng: &mut impl Rng) -> Self {
+        let drawn = Self::draw(rng);
+        Self {
+            stores_execute: true,
+            executors: 0,
+            spaces: drawn.spaces.min(2),
+            rate: 50,
+            length: drawn.length.min(10_000),
+            faults: [&drawn.faults[..], &[(Kind::Evict, 40), (Kind::Burst, 40)]].concat(),
+            executor_memory: one_of(rng, [64 * KIB, 256 * KIB, 256 * MIB]),
+            quick_loads_percent: one_of(rng, [0, 0, 50]),
+            topics_for_errands: 1,
+            ..drawn
+        }
+    }
+
     /// Clocks that jump and miss suspends all the time, often among enough machines for two to be wrong.
     pub fn with_wrong_clocks(rng: &mut impl Rng) -> Self {
         let drawn = Self::draw(rng);
