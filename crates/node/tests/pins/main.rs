@@ -6,16 +6,23 @@ use std::collections::BTreeSet;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidewell_model::version::Versions;
+use tidewell_model::version::{Version, Versions};
 use tidewell_model::{Message, wire};
 
-fn compare(name: &str, now: String) {
-    let Versions { oldest, newest } = Versions::OF_THIS_RELEASE;
-    let [released, path] =
-        [oldest, newest].map(|it| format!("{}/tests/pins/{name}-{it}.txt", env!("CARGO_MANIFEST_DIR")));
+fn path_of(name: &str, version: Version) -> String {
+    format!("{}/tests/pins/{name}-{version}.txt", env!("CARGO_MANIFEST_DIR"))
+}
+
+fn released(name: &str) -> String {
+    std::fs::read_to_string(path_of(name, Versions::OF_THIS_RELEASE.oldest)).unwrap()
+}
+
+fn compare(name: &str, describe: impl FnOnce(&str) -> String) {
+    let (released, path) = (released(name), path_of(name, Versions::OF_THIS_RELEASE.newest));
+    let now = describe(&released);
     let lines = BTreeSet::from_iter(now.lines());
-    for line in std::fs::read_to_string(&released).unwrap().lines() {
-        assert!(lines.contains(line), "the release before needs this line of {released}: {line}");
+    for line in released.lines() {
+        assert!(lines.contains(line), "the release before needs this line of {name}: {line}");
     }
     if std::env::var_os("TIDEWELL_RECORD_FORMAT").is_some() {
         std::fs::write(&path, &now).unwrap();
@@ -25,8 +32,8 @@ fn compare(name: &str, now: String) {
     assert!(now == then, "see docs/storage-format.md before changing {path}: {first_difference:#?}");
 }
 
-fn lines_of<T: Serialize + DeserializeOwned>() -> String {
-    samples::describe(|sample: &T| {
+fn lines_of<T: Serialize + DeserializeOwned>(released: &str) -> String {
+    samples::describe(released, |sample: &T| {
         let bytes = postcard::to_stdvec(sample).unwrap();
         assert_eq!(postcard::to_stdvec(&wire::whole::<T>(&bytes).unwrap()).unwrap(), bytes);
         // The first only tells which of the crate's types it is.
@@ -36,32 +43,29 @@ fn lines_of<T: Serialize + DeserializeOwned>() -> String {
 
 #[test]
 fn the_wire_has_not_changed() {
-    let lines = samples::describe(|message: &Message| {
+    let encode = |message: &Message| {
         let mut frame = Vec::new();
         wire::encode(message, &mut frame);
         assert_eq!(Vec::from_iter(wire::decode(frame.clone().into())), [Ok(message.clone())]);
         frame
-    });
-    compare("wire", lines + tidewell_sandbox::EDITION);
+    };
+    compare("wire", |released| samples::describe(released, encode) + tidewell_sandbox::EDITION);
 }
 
 #[test]
 fn the_release_before_takes_what_this_one_compiles_for_its_own() {
-    let oldest = Versions::OF_THIS_RELEASE.oldest;
-    let pins =
-        std::fs::read_to_string(format!("{}/tests/pins/wire-{oldest}.txt", env!("CARGO_MANIFEST_DIR")))
-            .unwrap();
+    let pins = released("wire");
     assert!(tidewell_sandbox::EDITION.ends_with(&pins[pins.find("//# edition=").unwrap()..]));
 }
 
 #[test]
 fn what_control_encodes_has_not_changed() {
-    compare("control", lines_of::<tidewell_control::Pinned>());
+    compare("control", lines_of::<tidewell_control::Pinned>);
 }
 
 #[test]
 fn what_copies_encode_has_not_changed() {
-    compare("replica", lines_of::<tidewell_replica::Pinned>());
+    compare("replica", lines_of::<tidewell_replica::Pinned>);
 }
 
 #[test]
@@ -70,10 +74,10 @@ fn what_the_gateway_keeps_among_the_settings_has_not_changed() {
     enum Pinned {
         Issuer(tidewell_gateway::Issuer),
     }
-    compare("gateway", lines_of::<Pinned>());
+    compare("gateway", lines_of::<Pinned>);
 }
 
 #[test]
 fn what_rows_can_hold_has_not_changed() {
-    compare("rows", lines_of::<tidewell_store::Pinned>());
+    compare("rows", lines_of::<tidewell_store::Pinned>);
 }

@@ -21,10 +21,16 @@ struct Sampler {
 }
 
 /// A line for each variant, with the bytes of a value that has it, and one for each struct.
-pub fn describe<T: DeserializeOwned>(encode: impl Fn(&T) -> Vec<u8>) -> String {
+///
+/// An enum's samples are made where it is first met. So the variants in `released` go first, and a new one moves no line.
+pub fn describe<T: DeserializeOwned>(released: &str, encode: impl Fn(&T) -> Vec<u8>) -> String {
     let (mut sampler, mut lines) = (Sampler::default(), BTreeSet::new());
     T::deserialize(&mut sampler).unwrap();
-    while let Some((name, plan)) = sampler.plans.pop_front() {
+    let released = BTreeSet::from_iter(released.lines().filter_map(|line| line.split(' ').next()));
+    let next = |plans: &mut VecDeque<(String, Vec<u32>)>| {
+        plans.remove(plans.iter().position(|(name, _)| released.contains(name.as_str())).unwrap_or(0))
+    };
+    while let Some((name, plan)) = next(&mut sampler.plans) {
         (sampler.plan, sampler.taken) = (plan, Vec::new());
         let sample = T::deserialize(&mut sampler).unwrap_or_else(|error| panic!("{name}: {error}"));
         let bytes = String::from_iter(encode(&sample).iter().map(|byte| format!("{byte:02x}")));
