@@ -1,4 +1,5 @@
 // Failed events and undeliverable effects, to retry or dismiss, and derived values that hold an error.
+import { actionsOnAll } from "./all-failures.js";
 import { type Api, ApiError, type Doc, type Problem } from "./api.js";
 import { badge, button, code, count, empty, folded, group, h, muted, note, time } from "./dom.js";
 import { type Cause, drawCause } from "./events.js";
@@ -103,6 +104,8 @@ export const failures: View = (api, space) => {
     outcome,
   );
   const { panel } = list;
+  const tell = (text: string) => outcome.replaceChildren(muted(text));
+  panel.element.firstChild?.after(actionsOnAll(api, space, tell, () => list.pager.restart()));
 
   function actions({ id, program, replied }: Failure) {
     const path = `${space}/failures/${encodeURIComponent(id)}`;

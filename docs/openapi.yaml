@@ -86,6 +86,47 @@ paths:
         "422": { $ref: "#/components/responses/Event" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/spaces/{space}/events:
+    parameters: [$ref: "#/components/parameters/space"]
+    post:
+      operationId: postEvents
+      summary: Post events in their order, all or none
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/tenant", $ref: "#/components/parameters/traceparent"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [events]
+              additionalProperties: false
+              properties:
+                events:
+                  type: array
+                  maxItems: 1000
+                  items:
+                    type: object
+                    required: [program, stream]
+                    additionalProperties: false
+                    properties:
+                      program: { $ref: "#/components/schemas/Name" }
+                      stream: { $ref: "#/components/schemas/Name" }
+                      payload: {}
+                      key: { type: string, minLength: 1, maxLength: 256, description: It works as in a single post }
+      responses:
+        "202":
+          description: All are durable. One whose key was known has the id and the seq that it got first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [events]
+                properties:
+                  events:
+                    type: array
+                    items: { type: object, required: [id, seq], properties: { id: { type: string }, seq: { type: integer, format: int64 } } }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/spaces/{space}/hooks/{program}/{stream}:
     parameters:
       - $ref: "#/components/parameters/space"
@@ -466,6 +507,32 @@ paths:
                         cause: { $ref: "#/components/schemas/Cause" }
                         error: { $ref: "#/components/schemas/Error" }
         default: { $ref: "#/components/responses/Error" }
+
+  /v1/spaces/{space}/failures/retry:
+    parameters: [$ref: "#/components/parameters/space"]
+    post:
+      operationId: retryFailures
+      summary: Retry the failures that are listed, some at a time
+      parameters:
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/tenant"
+        - { name: program, in: query, schema: { $ref: "#/components/schemas/Name" } }
+        - { name: code, in: query, description: That of the failure's error, schema: { type: string } }
+        - { name: after, in: query, description: The `next` of the last answer, schema: { type: string } }
+      responses: { "200": { $ref: "#/components/responses/Cleared" }, default: { $ref: "#/components/responses/Error" } }
+
+  /v1/spaces/{space}/failures/dismiss:
+    parameters: [$ref: "#/components/parameters/space"]
+    post:
+      operationId: dismissFailures
+      summary: Dismiss the failures that are listed, some at a time
+      parameters:
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/tenant"
+        - { name: program, in: query, schema: { $ref: "#/components/schemas/Name" } }
+        - { name: code, in: query, description: That of the failure's error, schema: { type: string } }
+        - { name: after, in: query, description: The `next` of the last answer, schema: { type: string } }
+      responses: { "200": { $ref: "#/components/responses/Cleared" }, default: { $ref: "#/components/responses/Error" } }
 
   /v1/spaces/{space}/failures/{id}:
     parameters: *eventPath
@@ -1564,6 +1631,18 @@ components:
     Committed:
       description: The seq of the commit
       content: { application/json: { schema: { type: object, required: [seq], properties: { seq: { $ref: "#/components/schemas/Count" } } } } }
+    Cleared:
+      description: Pass `next` as `after`, under a new key, until it is null. Those that were skipped stay listed.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [seq, done, skipped, next]
+            properties:
+              seq: { type: integer, format: int64 }
+              done: { $ref: "#/components/schemas/Count" }
+              skipped: { $ref: "#/components/schemas/Count" }
+              next: { type: [string, "null"] }
     Deployed:
       description: The source's hash, and the seq of the commit
       content:

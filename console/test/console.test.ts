@@ -160,6 +160,32 @@ test("the graph has every input, and shows which part of a prefix a listing saw"
   await photograph(page, "inputs");
 });
 
+test("all failures are retried or dismissed, or only those of a program or a code", async (t) => {
+  const { client, shop } = await openShop("many");
+  const sales = await client.postAll(Array(300).fill(shop.event("sell", { item: "tea" })));
+  await assert.rejects(async () => sales.at(-1)?.result(), /out of/);
+  const page = await visit(t, "view=failures&space=many");
+  await sees(page, "Failures", "out of tea");
+  const press = async (name: string, filters: [string, string], answer: "accept" | "dismiss" = "accept") => {
+    await page.getByLabel("Only this program").fill(filters[0]);
+    await page.getByLabel("Only this code").fill(filters[1]);
+    page.once("dialog", (dialog) => dialog[answer]());
+    await page.getByRole("button", { name }).click();
+  };
+  await press("Dismiss all", ["", ""], "dismiss");
+  await press("Dismiss all", ["other", ""]);
+  await sees(page, "Failures", "Dismissed: 0.");
+
+  await client.put("stock/tea", 290);
+  await press("Retry all", ["shop", "handler_threw"]);
+  await sees(page, "Failures", "Queued again: 300.");
+  await assert.rejects(async () => sales.at(-1)?.result(), /out of/);
+  await photograph(page, "all-failures");
+  await press("Dismiss all", ["", ""]);
+  await sees(page, "Failures", "Dismissed: 10.", "No failures");
+  assert.equal(await client.get("stock/tea"), 0);
+});
+
 test("a click acts on the failure that was pointed at, and a second one on no other", async (t) => {
   const { client, shop } = await openShop("clicks");
   const items = ["a", "b", "c"];
@@ -176,7 +202,7 @@ test("a click acts on the failure that was pointed at, and a second one on no ot
     await page.mouse.up({ clickCount });
   };
 
-  await page.getByRole("button", { name: "Retry" }).nth(1).hover();
+  await page.getByRole("button", { name: "Retry", exact: true }).nth(1).hover();
   const dismissal = { method: "DELETE", headers: { authorization: `Bearer ${cluster.token}` } };
   assert.ok((await fetch(`${node}/v1/spaces/clicks/failures/${first.id}`, dismissal)).ok);
   await clickAfterPolls(1);

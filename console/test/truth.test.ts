@@ -261,8 +261,8 @@ test("on a phone, a failure's stack stays open, and its buttons and their outcom
   await fail("second");
   await sees(page, "Failures", "second");
   assert.deepEqual(await page.locator("details[open] summary").allTextContents(), ["first"]);
-  const box = await page.getByRole("button", { name: "Dismiss" }).first().boundingBox();
+  const box = await page.getByRole("button", { name: "Dismiss", exact: true }).first().boundingBox();
   assert.ok(box && box.x + box.width < 360);
-  await page.getByRole("button", { name: "Retry" }).first().click();
+  await page.getByRole("button", { name: "Retry", exact: true }).first().click();
   assert.ok(await page.getByText("Queued again").evaluate((it) => it.scrollWidth <= it.clientWidth));
 });

@@ -4,7 +4,7 @@ import { Carrier, type Request } from "./carrier.js";
 import { type ChangePage, type ChangesOptions, type Feed, feedAt, pagesOf } from "./changes.js";
 import type { ClientOptions } from "./client.js";
 import type { ClusterHistoryEntry } from "./cluster.js";
-import type { Untyped } from "./context.js";
+import type { EventError, Untyped } from "./context.js";
 import type { Deployment, ListedProgram } from "./deployment.js";
 import { ConflictError, UnavailableError } from "./errors.js";
 import type { Issuer, IssuerTerms } from "./issuers.js";
@@ -75,11 +75,24 @@ export interface TenantOptions extends WriteOptions {
   tenant?: number;
 }
 
+export interface FailureOptions extends Omit<TenantOptions, "key"> {
+  /** Only this program's. */
+  program?: string;
+  /** Only those whose error has this code. */
+  code?: EventError["code"];
+}
+
+export interface ClearedFailures {
+  done: number;
+  /** Those that would be refused one by one, such as a retry after a reply. They stay listed. */
+  skipped: number;
+}
+
 const pathOf = (space: string) => `/v1/spaces/${checkedName(space)}`;
 const programAt = (space: string, name: string) => `${pathOf(space)}/programs/${checkedName(name)}`;
 const under = (prefix: string) => `?${new URLSearchParams({ prefix })}`;
 
-/** Spaces and releases need the admin token. For timers, requests and schedules, the right `operate` will do, and for programs `deploy`. */
+/** Spaces and releases need the admin token. For failures, timers, requests and schedules, the right `operate` will do, and for programs `deploy`. */
 export class Admin {
   readonly #transport: Transport;
   readonly #tenants = new Tenants();
@@ -354,6 +367,30 @@ export class Admin {
   /** An attempt under way may still arrive. */
   cancelRequest(space: string, id: string, options: TenantOptions = {}): Promise<void> {
     return this.#cancel(`${pathOf(space)}/requests`, id, options);
+  }
+
+  /** Retries the failures that are listed now, oldest first. `timeoutMs` is for each few hundred. */
+  retryFailures(space: string, options: FailureOptions = {}): Promise<ClearedFailures> {
+    return this.#clear(space, "retry", options);
+  }
+
+  /** Dismisses the failures that are listed now. `timeoutMs` is for each few hundred. */
+  dismissFailures(space: string, options: FailureOptions = {}): Promise<ClearedFailures> {
+    return this.#clear(space, "dismiss", options);
+  }
+
+  async #clear(space: string, verb: string, options: FailureOptions): Promise<ClearedFailures> {
+    // An empty filter would count as none.
+    const [program, code] = [options.program, options.code].map((it) =>
+      it === undefined ? "" : checkedName(it),
+    );
+    const total = { done: 0, skipped: 0 };
+    for (let after: string | null = ""; after !== null; ) {
+      const path: string = `${pathOf(space)}/failures/${verb}?program=${program}&code=${code}&after=${after}`;
+      const { done, skipped, next } = await this.#write({ path, body: "" }, { ...options, key: undefined });
+      [total.done, total.skipped, after] = [total.done + done, total.skipped + skipped, next];
+    }
+    return total;
   }
 
   async #cancel(list: string, id: string, options: TenantOptions): Promise<void> {

@@ -1,6 +1,6 @@
 import { Carrier, type Request } from "./carrier.js";
 import type { Untyped } from "./context.js";
-import { type Done, eventRequest, follow } from "./events.js";
+import { batchRequest, type Done, eventRequest, follow } from "./events.js";
 import { parse, stringify } from "./json.js";
 import { Live } from "./live.js";
 import { checkedName } from "./names.js";
@@ -10,13 +10,21 @@ import { PagedList, type Source } from "./pages.js";
 import { defaults } from "./platform.js";
 import type { Definition } from "./program.js";
 import { refusal } from "./refusal.js";
-import type { Accepted, EventOptions, Moment, PostOptions, RemoteProgram } from "./remote.js";
+import type {
+  Accepted,
+  AllAccepted,
+  BatchedEvent,
+  EventOptions,
+  Moment,
+  PostOptions,
+  RemoteProgram,
+} from "./remote.js";
 import { Lookout } from "./silence.js";
 import { type Doc, type Snapshot, snapshotAt, valueIn } from "./snapshot.js";
 import type { WebSocketClass } from "./socket.js";
 import { Tenants } from "./tenants.js";
 import { type TokenSource, Tokens } from "./tokens.js";
-import { type CallOptions, keyOf, Transport, type WriteOptions } from "./transport.js";
+import { type CallOptions, keyOf, type Terms, Transport, type WriteOptions } from "./transport.js";
 import { type Selection, type Subject, Watch, type WatchedQuery, type WatchOptions } from "./watch.js";
 
 export interface ClientOptions {
@@ -93,6 +101,7 @@ export class Client {
       id,
       call: (stream, payload, options) => this.#call(name, stream, payload, options),
       post: (stream, payload, options) => this.#post(name, stream, payload, options),
+      event: (stream, payload, options) => ({ program: name, stream, payload, key: options?.key }),
       from: (snapshot, derived) => derivedIn(snapshot, id(derived)),
       get: async (derived, options) => derivedIn(await this.read([id(derived)], options), id(derived)),
       watch: (derived, listener, options) =>
@@ -113,6 +122,16 @@ export class Client {
     const request = { path: `programs/${program}/queries/${checkedName(query)}`, body: stringify(args) };
     const { seq, result, error } = await this.#request(request, options);
     return { seq, value: valueIn({ id: `${program}/${query}`, version: 0, value: result, error }) };
+  }
+
+  /** Posts up to 1,000 events in their order, all or none, and returns once they are accepted. */
+  async postAll<const Events extends readonly BatchedEvent[]>(
+    events: Events,
+    options: PostOptions = {},
+  ): Promise<AllAccepted<Events>> {
+    const terms = this.#transport.terms(options);
+    const answer = await this.#transport.request(batchRequest(events, options), terms);
+    return answer.events.map(({ id, seq }: Accepted) => ({ id, seq, result: this.#waiterFor(id, terms) }));
   }
 
   /** Waits for the result of an accepted event. */
@@ -249,11 +268,14 @@ export class Client {
     const request = eventRequest(program, stream, payload, options);
     const terms = this.#transport.terms(options);
     const { id, seq } = await this.#transport.request(request, terms);
-    const result = async (options: CallOptions = {}) => {
-      const waiting = this.#transport.terms(options, terms.caller);
+    return { id, seq, key: request.key, result: this.#waiterFor(id, terms) };
+  }
+
+  #waiterFor(id: string, { caller }: Terms): Accepted["result"] {
+    return async (options = {}) => {
+      const waiting = this.#transport.terms(options, caller);
       return this.#resultOf(await follow(this.#transport, id, { id, status: "accepted" }, waiting));
     };
-    return { id, seq, key: request.key, result };
   }
 
   async #call(

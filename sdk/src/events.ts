@@ -4,7 +4,7 @@ import type { EventError, Untyped } from "./context.js";
 import { EventFailedError, PendingError, RejectedError } from "./errors.js";
 import { stringify } from "./json.js";
 import { checkedId, checkedName } from "./names.js";
-import type { PostOptions } from "./remote.js";
+import type { BatchedEvent, PostOptions } from "./remote.js";
 import { now } from "./timing.js";
 import { keyOf, type Terms, type Transport } from "./transport.js";
 
@@ -32,16 +32,28 @@ export function eventRequest(
   program: string,
   stream: string,
   payload: unknown,
-  { key, traceparent }: PostOptions,
+  options: PostOptions,
 ): EventRequest {
   return {
     path: `programs/${program}/streams/${checkedName(stream)}`,
     body: stringify(payload),
-    ...keyOf({ key }),
-    // The node would ignore it, but no header could carry it there.
-    traceparent: traceparent && /^[!-~]+$/.test(traceparent) ? traceparent : undefined,
+    ...headersFor(options),
   };
 }
+
+export function batchRequest(events: readonly BatchedEvent[], options: PostOptions): EventRequest {
+  const texts = events.map(({ program, stream, payload, key }) => {
+    const head = JSON.stringify({ program: checkedName(program), stream: checkedName(stream), key });
+    return `${head.slice(0, -1)},"payload":${stringify(payload)}}`;
+  });
+  return { path: "events", body: `{"events":[${texts.join(",")}]}`, gives: "events", ...headersFor(options) };
+}
+
+const headersFor = ({ key, traceparent }: PostOptions) => ({
+  ...keyOf({ key }),
+  // The node would ignore it, but no header could carry it there.
+  traceparent: traceparent && /^[!-~]+$/.test(traceparent) ? traceparent : undefined,
+});
 
 export async function call(transport: Transport, request: EventRequest, waiting: Waiting): Promise<Done> {
   // The node answers in time for the caller to learn that the event is accepted.

@@ -118,6 +118,25 @@ export interface Accepted<Value = Untyped> {
   result(options?: CallOptions): Promise<Value>;
 }
 
+declare const result: unique symbol;
+
+/** One of the events for `postAll`. A program's `event` makes one that is typed. */
+export interface BatchedEvent<Value = Untyped> {
+  program: string;
+  stream: string;
+  payload?: unknown;
+  /** As for a single post: under one key an event is accepted once, in whichever batch or post it comes. */
+  key?: string | undefined;
+  readonly [result]?: Value;
+}
+
+export type AllAccepted<Events extends readonly BatchedEvent[]> = {
+  -readonly [Index in keyof Events]: Omit<
+    Accepted<typeof result extends keyof Events[Index] ? Required<Events[Index]>[typeof result] : Untyped>,
+    "key"
+  >;
+};
+
 export interface RemoteProgram<Program = Definition> {
   readonly name: string;
 
@@ -132,6 +151,12 @@ export interface RemoteProgram<Program = Definition> {
     stream: Name,
     ...rest: Arguments<Section<Program, "on">[Name]>
   ): Promise<Accepted<Result<Program, Name>>>;
+
+  /** An event for the client's `postAll`. This sends nothing. */
+  event<Name extends Stream<Program>>(
+    stream: Name,
+    ...rest: Arguments<Section<Program, "on">[Name], { key?: string }>
+  ): BatchedEvent<Result<Program, Name>>;
 
   /** The current value of one of its derived values. */
   get<Name extends DerivedName<Program>>(name: Name, options?: CallOptions): Promise<Derived<Program, Name>>;

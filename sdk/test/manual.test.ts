@@ -151,6 +151,7 @@ for (const page of [
   "docs/traces.md",
   "docs/webhooks.md",
   "docs/releases.md",
+  "docs/bulk.md",
 ]) {
   test(`${page} works as written`, async (t) => void (await read(t, page)));
 }

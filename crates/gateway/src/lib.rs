@@ -47,6 +47,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::departure::{Departure, Phase};
 
+pub use crate::api::bulk::{parse_code, parse_event};
 pub use auth::issuers::{Issuer, canonical as canonical_issuer};
 pub use auth::{Claims, Rights, TokenKey};
 pub use backend::{Backend, CompileError, Survey};

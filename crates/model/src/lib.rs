@@ -9,8 +9,9 @@ mod space;
 pub use basics::backoff::backoff;
 pub use basics::{compressor, error, ids, json, limits, seniority, time};
 pub use protocol::{
-    backup, caller, change_feed, cluster, cluster_history, delta, feed, following, load, message, request,
-    roster, routing, settings, subscription, succession, trace, traffic, usage, version, watch, wave, wire,
+    backup, bulk, caller, change_feed, cluster, cluster_history, delta, feed, following, load, message,
+    request, roster, routing, settings, subscription, succession, trace, traffic, usage, version, watch,
+    wave, wire,
 };
 pub use seams::{mark, near, prefetch, run, storage, trail};
 pub use space::{

@@ -104,6 +104,7 @@ impl Request {
         let parts: Vec<_> = self.path.split('?').next()?.strip_prefix("/v1/")?.split('/').collect();
         Some(match (self.method.as_str(), &parts[..]) {
             (_, ["spaces", _]) => "tenant",
+            (_, ["spaces", _, "events"]) => "events",
             (_, ["spaces", _, "triggers"]) => "ids",
             (_, ["spaces", _, "hooks", ..]) => "challenge",
             (_, ["spaces", _, "events", _, "trace"]) => "hops",

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
+use serde_json::json;
 use serde_json::value::RawValue;
 use tidewell_model::{Name, UnixMs};
 use ureq::http::Method;
@@ -16,17 +17,30 @@ use crate::output;
 #[command(after_help = "Example: tidewell failures --space demo retry demo~17-9f2c41d07a")]
 pub struct Failures {
     /// What to do with the failures named [default: list them all]
-    #[arg(requires = "ids")]
+    #[arg(requires = "which")]
     action: Option<Action>,
     /// Failures' ids, as listed
-    #[arg(value_parser = plain_id)]
+    #[arg(value_parser = plain_id, group = "which", conflicts_with_all = ["program", "code"])]
     ids: Vec<String>,
+    /// All that are listed when the command starts. Those that cannot be retried or dismissed are counted, and stay
+    #[arg(long, group = "which", requires = "action", conflicts_with = "force")]
+    all: bool,
+    /// Only this program's
+    #[arg(long)]
+    program: Option<Name>,
+    /// Only those whose error has this code, such as handler_threw
+    #[arg(long, value_parser = code)]
+    code: Option<String>,
     /// Retry an effect or a request that failed under 0.1.0, if you know that it had no `replyTo`. Dismiss one that
     /// cannot be read, although its `replyTo` then gets no reply
     #[arg(long, requires = "action")]
     force: bool,
     #[command(flatten)]
     place: InSpace,
+}
+
+fn code(text: &str) -> Result<String> {
+    Ok(tidewell_gateway::parse_code(text).map(|_| text.into())?)
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -57,6 +71,13 @@ struct Failure {
 }
 
 #[derive(Deserialize)]
+struct Cleared {
+    done: u64,
+    skipped: u64,
+    next: Option<String>,
+}
+
+#[derive(Deserialize)]
 struct Cause {
     parent: Option<String>,
     user: Option<String>,
@@ -66,13 +87,37 @@ impl Failures {
     pub fn run(self) -> Result<()> {
         let client = self.place.connection.open()?;
         match self.action {
-            Some(action) => self.act_on_all(&client, action),
+            Some(action) if self.all => self.clear(&client, action),
+            Some(action) => self.act_on_named(&client, action),
             None => self.list(&client),
         }
     }
 
+    fn clear(&self, client: &Client, action: Action) -> Result<()> {
+        let (verb, past) = match action {
+            Action::Retry => ("retry", "Queued again"),
+            Action::Dismiss => ("dismiss", "Dismissed"),
+        };
+        let (program, code) =
+            (self.program.as_deref().unwrap_or_default(), self.code.as_deref().unwrap_or_default());
+        let (mut done, mut skipped, mut next) = (0, 0, Some(String::new()));
+        while let Some(after) = next {
+            let path = format!("failures/{verb}?program={program}&code={code}&after={after}");
+            let reply = client.call(&self.place.request(Method::POST, path).key(fresh_key()));
+            let step: Cleared = reply.with_context(|| format!("stopped after {done} failures"))?.parse()?;
+            (done, skipped, next) = (done + step.done, skipped + step.skipped, step.next);
+        }
+        output::line(match skipped {
+            _ if self.place.connection.json => json!({ "done": done, "skipped": skipped }).to_string(),
+            0 => format!("{past}: {done}"),
+            _ => format!(
+                "{past}: {done}. Skipped, and still listed: {skipped}. To see why, {verb} one by its id."
+            ),
+        })
+    }
+
     /// The refusal of one says nothing of the others.
-    fn act_on_all(&self, client: &Client, action: Action) -> Result<()> {
+    fn act_on_named(&self, client: &Client, action: Action) -> Result<()> {
         if let [id] = &self.ids[..] {
             return self.act(client, action, id);
         }
@@ -104,17 +149,26 @@ impl Failures {
     }
 
     fn list(&self, client: &Client) -> Result<()> {
-        let mut next = Some(0);
+        let (mut next, mut has_any) = (Some(0), false);
         while let Some(after) = next {
             let page = read_page(client, &self.place.space, after)?;
-            if self.place.connection.json {
-                page.failures.iter().try_for_each(output::line)?;
-            } else if page.failures.is_empty() && after == 0 {
-                eprintln!("{} has no failures", self.place.space);
-            } else {
-                output::table(page.failures.iter().map(|failure| row(failure)).collect::<Result<Vec<_>>>()?)?;
+            let mut rows = Vec::new();
+            for text in &page.failures {
+                let failure: Failure = serde_json::from_str(text.get())?;
+                if self.program.as_ref().is_some_and(|it| **it != *failure.program)
+                    || self.code.as_ref().is_some_and(|it| *it != failure.error.code)
+                {
+                    continue;
+                }
+                has_any = true;
+                if self.place.connection.json { output::line(text)? } else { rows.push(row(failure)) }
             }
+            output::table(rows)?;
             next = page.next;
+        }
+        if !has_any && !self.place.connection.json {
+            let such = if self.program.is_some() || self.code.is_some() { "such " } else { "" };
+            eprintln!("{} has no {such}failures", self.place.space);
         }
         Ok(())
     }
@@ -128,21 +182,20 @@ fn read_page(client: &Client, space: &Name, after: u64) -> Result<Page> {
     client.call(&Request::new(Method::GET, format!("/v1/spaces/{space}/failures?after={after}")))?.parse()
 }
 
-fn row(failure: &RawValue) -> Result<[String; 6]> {
-    let failure: Failure = serde_json::from_str(failure.get())?;
+fn row(failure: Failure) -> [String; 6] {
     let address = failure.address();
     let Cause { parent, user } = failure.cause;
     let cause = Vec::from_iter(
         parent.map(|id| format!("after {id}")).into_iter().chain(user.map(|user| format!("by {user}"))),
     );
-    Ok([
+    [
         failure.id,
         output::time(failure.failed_at),
         address,
         failure.error.code,
         failure.error.message,
         cause.join(", "),
-    ])
+    ]
 }
 
 impl Failure {

@@ -17,6 +17,7 @@ pub mod logs;
 pub mod members;
 mod pages;
 pub mod post;
+mod post_all;
 pub mod programs;
 pub mod queue;
 pub mod releases;

@@ -1,5 +1,6 @@
 //! `tidewell post`.
 
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
@@ -9,6 +10,7 @@ use tidewell_model::{Cause, Name, limits};
 use ureq::http::Method;
 
 use super::connection::Connection;
+use super::post_all::post_all;
 use crate::client::{Key, NoAnswer, Refusal, Reply, Request, fresh_key};
 use crate::{input, output};
 
@@ -19,10 +21,15 @@ const WAIT_SLICE: Duration = Duration::from_secs(5);
 #[command(after_help = "Example: tidewell post demo/counter/add '{\"by\": 2}'")]
 pub struct Post {
     /// SPACE/PROGRAM/STREAM, or PROGRAM/STREAM with --space
-    address: String,
+    #[arg(required_unless_present = "events")]
+    address: Option<String>,
     /// JSON, @FILE, or - for standard input
     #[arg(default_value = "null", allow_negative_numbers = true)]
     payload: String,
+    /// Post all events of a file, or of standard input for -, in their order. Each line is
+    /// {"program", "stream", "payload"}, and may have a "key"
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["address", "wait"])]
+    events: Option<PathBuf>,
     /// The space, if the address names none
     #[arg(long, short, env = "TIDEWELL_SPACE")]
     space: Option<Name>,
@@ -58,6 +65,10 @@ struct Event {
 impl Post {
     pub fn run(self) -> Result<()> {
         let key = self.key.clone().map_or_else(fresh_key, Key::from);
+        if let Some(file) = &self.events {
+            let space = self.space.as_ref().context("--events needs --space")?;
+            return post_all(&self.connection, space, file, &key.to_string(), self.traceparent);
+        }
         let settle = |reply: Reply| if reply.status == 422 { Ok(reply) } else { reply.success() };
         let reply = self.send(&key).and_then(settle).map_err(|error| match error.is::<NoAnswer>() {
             true => error.context(format!("to try again safely, add --key {key}")),
@@ -74,7 +85,8 @@ impl Post {
     }
 
     fn send(&self, key: &Key) -> Result<Reply> {
-        let [space, program, stream] = address(&self.address, self.space.as_ref())?;
+        let [space, program, stream] =
+            address(self.address.as_deref().unwrap_or_default(), self.space.as_ref())?;
         let path = format!("/v1/spaces/{space}/programs/{program}/streams/{stream}");
         let payload = input::json(&self.payload, "the payload", limits::PAYLOAD_BYTES)?;
         let client = self.connection.open()?;

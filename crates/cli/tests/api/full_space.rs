@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde_json::json;
 use tidewell_lab::local::{LocalCluster, Options};
 
-use crate::support::{Space, assert_contains, eventually, options, source, stderr};
+use crate::support::{Space, assert_contains, eventually, options, source, stderr, stdout};
 
 fn small_space() -> Space {
     let cluster = LocalCluster::start(Options { stores: 1, ..options("--space-size 2MiB") });
@@ -53,6 +53,26 @@ fn an_index_that_outgrows_its_space_fails_its_readers_and_can_be_removed() {
     assert_contains(eventually("an answer", ask).is(422), "no room to grow");
     space.delete("programs/p").is(200);
     wait_for_a_write_to_get(&space, 200);
+}
+
+#[test]
+fn a_full_space_refuses_a_batch_until_its_failures_are_dismissed_in_bulk() {
+    let space = small_space();
+    space.deploy("p", "on: { fail() { throw new Error('no'); } }");
+    let batch = |count, payload: &str| json!({ "events": vec![json!({ "program": "p", "stream": "fail", "payload": payload }); count] });
+    space.send("POST events", batch(20, &"x".repeat(200_000))).is(202);
+    space.wait_until_drained();
+    wait_for_a_write_to_get(&space, 413);
+    let post = || space.send_with("POST events", &[("idempotency-key", "k")], batch(2, "").to_string());
+    assert_eq!(post().is(413)["error"]["retryable"], true);
+    let dismiss =
+        |program| space.command(&["failures", "dismiss", "--all", "--program", program]).output().unwrap();
+    assert_eq!(
+        ["q", "p"].map(|it| stdout(&dismiss(it)).trim().to_owned()),
+        ["Dismissed: 0", "Dismissed: 20"]
+    );
+    wait_for_a_write_to_get(&space, 200);
+    post().is(202);
 }
 
 fn deploy_confined(space: &Space, body: &str) {

@@ -4,6 +4,7 @@ mod backlog;
 mod backups;
 mod bad_input;
 mod buckets;
+mod bulk;
 mod bundles;
 mod causes;
 mod change_feeds;

@@ -14,8 +14,8 @@ use crate::auth::Right;
 use crate::calls::wrong_response;
 use crate::http::{Pairs, Upload, bad_request, parse_object};
 
-/// Larger commits are parsed off the threads that serve connections.
-const INLINE_BYTES: usize = 128 * 1024;
+/// Larger bodies are parsed off the threads that serve connections.
+pub(super) const INLINE_BYTES: usize = 128 * 1024;
 
 type Expectations = Vec<(DocId, Expect)>;
 type Writes = Vec<(DocId, Option<Json>)>;

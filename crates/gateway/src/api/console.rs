@@ -39,6 +39,7 @@ macro_rules! scripts {
 static SCRIPTS: LazyLock<Vec<(&str, String)>> = LazyLock::new(|| {
     scripts!(
         "address",
+        "all-failures",
         "api",
         "cluster",
         "documents",

@@ -31,9 +31,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 pub async fn post(scope: &Scope<'_>, program: &str, stream: &str, body: &mut Upload<'_>) -> Answer {
     let address = (program, stream);
     let (program, stream) = (name(program)?, name(stream)?);
-    if !scope.claims.covers(Right::Post, "") {
-        scope.claims.require(Right::Post, &[&program, "/", &stream].concat())?;
-    }
+    check_may_post(scope, &program, &stream)?;
     check_open_to_clients(&stream)?;
     let [wait] = query_params(scope.query, ["wait"])?;
     let wait = parse_wait(wait)?;
@@ -68,7 +66,14 @@ pub async fn post(scope: &Scope<'_>, program: &str, stream: &str, body: &mut Upl
     Ok(status_reply(code, &as_disclosed(scope, status), None))
 }
 
-async fn ask_unless_flooding(
+pub(super) fn check_may_post(scope: &Scope<'_>, program: &str, stream: &str) -> Result<(), ApiError> {
+    if scope.claims.covers(Right::Post, "") {
+        return Ok(());
+    }
+    scope.claims.require(Right::Post, &[program, "/", stream].concat())
+}
+
+pub(super) async fn ask_unless_flooding(
     scope: &Scope<'_>,
     post: Request,
     ticket: RequestTag,

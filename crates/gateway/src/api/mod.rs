@@ -2,6 +2,7 @@
 
 mod all_shards;
 mod backups;
+pub mod bulk;
 mod change_feeds;
 mod changes;
 mod cluster;
@@ -388,6 +389,8 @@ async fn follow_in_space(scope: &Scope<'_>, route: SpaceRoute<'_>, body: &mut Up
         SpaceRoute::Failures => operations::failures(scope).await,
         SpaceRoute::RetryFailure(id) => operations::retry(scope, id).await,
         SpaceRoute::DismissFailure(id) => operations::dismiss(scope, id).await,
+        SpaceRoute::PostAll => bulk::post(scope, body).await,
+        SpaceRoute::ClearFailures(remedy) => bulk::clear_failures(scope, remedy).await,
         SpaceRoute::Logs => operations::logs(scope).await,
         SpaceRoute::Usage => usage::of_space(scope).await,
         SpaceRoute::Queue => queue::queue(scope).await,

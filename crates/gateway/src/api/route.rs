@@ -2,6 +2,7 @@
 
 use hyper::Method;
 use smallvec::SmallVec;
+use tidewell_model::bulk::Remedy;
 use tidewell_model::ids::excerpt;
 use tidewell_model::{ApiError, ErrorCode};
 
@@ -66,6 +67,7 @@ pub enum SpaceRoute<'a> {
         program: &'a str,
         stream: &'a str,
     },
+    PostAll,
     Query {
         program: &'a str,
         name: &'a str,
@@ -82,6 +84,7 @@ pub enum SpaceRoute<'a> {
     Failures,
     RetryFailure(&'a str),
     DismissFailure(&'a str),
+    ClearFailures(Remedy),
     Logs,
     Usage,
     Queue,
@@ -286,6 +289,7 @@ impl<'a> Route<'a> {
                         | Graph
                         | Failures
                         | RetryFailure(_)
+                        | ClearFailures(_)
                         | Logs
                         | Usage
                         | List
@@ -314,6 +318,7 @@ impl<'a> SpaceRoute<'a> {
             ("POST", &["programs", program, "queries", name]) => Self::Query { program, name },
             ("GET", [""]) => Self::Status,
             ("DELETE", [""]) => Self::DeleteSpace,
+            ("POST", ["events"]) => Self::PostAll,
             ("GET", ["events", id]) => Self::Event(id),
             ("GET", ["events", id, "trace"]) => Self::Trace(id),
             ("GET", ["programs"]) => Self::Programs,
@@ -326,6 +331,8 @@ impl<'a> SpaceRoute<'a> {
             ("GET", ["failures"]) => Self::Failures,
             ("POST", ["failures", id, "retry"]) => Self::RetryFailure(id),
             ("DELETE", ["failures", id]) => Self::DismissFailure(id),
+            ("POST", ["failures", "retry"]) => Self::ClearFailures(Remedy::Retry),
+            ("POST", ["failures", "dismiss"]) => Self::ClearFailures(Remedy::Dismiss),
             ("GET", ["logs"]) => Self::Logs,
             ("GET", ["usage"]) => Self::Usage,
             ("GET", ["queue"]) => Self::Queue,
@@ -352,12 +359,15 @@ impl<'a> SpaceRoute<'a> {
             Self::DeleteSpace => "spaces",
             Self::PutSecret(_) | Self::DeleteSecret(_) => "secrets",
             Self::Post { .. } => crate::metrics::POST,
+            Self::PostAll => "batch",
             Self::Query { .. } => "read",
             Self::Event(_) => "event",
             Self::Trace(_) => "trace",
             Self::Programs | Self::Program(_) | Self::Graph => "programs",
             Self::Deploy(_) | Self::DeployAll | Self::RemoveProgram(_) | Self::Upgrade => "deploy",
-            Self::Failures | Self::RetryFailure(_) | Self::DismissFailure(_) => "failures",
+            Self::Failures | Self::RetryFailure(_) | Self::DismissFailure(_) | Self::ClearFailures(_) => {
+                "failures"
+            }
             Self::Logs => "logs",
             Self::Usage => "usage",
             Self::List => "list",
@@ -427,6 +437,7 @@ mod tests {
             let in_space = [
                 format!("{first}x"),
                 format!("{first}/x"),
+                format!("{first}/{last}"),
                 format!("{first}/x/{last}"),
                 format!("{first}x/{last}"),
                 format!("{first}/x/{last}/x"),

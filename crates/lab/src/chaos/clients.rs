@@ -84,11 +84,11 @@ impl Clients {
         self.overtime.load(Ordering::Relaxed)
     }
 
-    fn keyed(&self, request: Request, tag: Tag, effort: Effort) -> Request {
+    pub(super) fn keyed(&self, request: Request, tag: Tag, effort: Effort) -> Request {
         if effort == Effort::Once { request } else { request.key(self.keys.of(tag)) }
     }
 
-    async fn exchange(&self, request: &Request, effort: Effort) -> Option<Response> {
+    pub(super) async fn exchange(&self, request: &Request, effort: Effort) -> Option<Response> {
         let response = exchange(&self.client, request, effort).await;
         response.inspect(|_| _ = self.answers.fetch_add(1, Ordering::Relaxed))
     }
@@ -320,7 +320,7 @@ fn gap_in(failure: &Value) -> Option<Gap> {
     is_gap.then_some(Gap { program: failure["program"].as_str()?.into(), before, after, is_in_doubt: false })
 }
 
-fn says_full(response: &Option<Response>) -> bool {
+pub(super) fn says_full(response: &Option<Response>) -> bool {
     response.as_ref().is_some_and(|response| response.status == 413)
 }
 

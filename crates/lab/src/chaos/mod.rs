@@ -1,6 +1,7 @@
 //! Clients that record all they send and get, while faults are done to the cluster's real processes.
 
 mod backlog;
+mod bulk;
 mod callers;
 mod clients;
 mod consumers;

@@ -127,7 +127,10 @@ async fn act(clients: &Clients, space: &str, mut dice: Dice<'_>) {
     let room = dice.room();
     let effort = if dice.percent(85) { Effort::Retrying } else { Effort::Once };
     match dice.rng.random_range(0..1_000) {
-        0..500 => post(clients, &mut dice, space, room, effort).await,
+        0..460 => post(clients, &mut dice, space, room, effort).await,
+        460..470 => post_all(clients, &mut dice, space, effort).await,
+        470..472 => clients.retry_thrown(space).await,
+        472..500 => drop(clients.read(space, dice.selection(room), effort).await),
         500..700 => commit(clients, &mut dice, space, room, effort).await,
         700..985 => drop(clients.read(space, dice.selection(room), effort).await),
         985..995 => clients.upgrade(space, dice.upgrade(room)).await,
@@ -158,6 +161,20 @@ async fn post(clients: &Clients, dice: &mut Dice<'_>, space: &str, room: &str, e
         clients.post(space, &program, &script, WAIT, effort).await;
     } else if dice.percent(20) {
         clients.read(space, dice.selection(room), Effort::Once).await;
+    }
+}
+
+/// Posts a batch, and then perhaps one of its events again, by itself.
+async fn post_all(clients: &Clients, dice: &mut Dice<'_>, space: &str, effort: Effort) {
+    let count = dice.rng.random_range(2..7);
+    let posts = Vec::from_iter((0..count).map(|_| {
+        let room = dice.room();
+        (dice.program(room), dice.script(space, room, 0))
+    }));
+    let keyed = dice.rng.random_range(0..=count);
+    if clients.post_all(space, &posts, keyed, effort).await && keyed > 0 && dice.percent(30) {
+        let (program, script) = &posts[dice.rng.random_range(0..keyed)];
+        clients.post(space, program, script, WAIT, Effort::Retrying).await;
     }
 }
 

@@ -50,7 +50,8 @@ fn is_heard(plan: &Plan) -> bool {
 pub fn check(history: &[Record], index: &Index, verdict: &mut Verdict) -> Failures {
     let failures = check_failures(history, index, verdict);
     check_ids(history, index, verdict);
-    check_retries(history, verdict);
+    check_retries(history, index, verdict);
+    super::batches::check(history, index, &failures, verdict);
     check_refusals(history, index, verdict);
     index.judged_plans().for_each(|plan| check_runs(index, plan, &failures, verdict));
     for record in history {
@@ -152,8 +153,10 @@ fn check_runs(index: &Index, plan: &Plan, failures: &Failures, verdict: &mut Ver
     }
 }
 
-/// Clients retry only what they have seen listed.
-fn check_retries(history: &[Record], verdict: &mut Verdict) {
+/// Clients retry only what they have seen listed, or all that has thrown.
+fn check_retries(history: &[Record], index: &Index, verdict: &mut Verdict) {
+    let in_bulk =
+        BTreeSet::from_iter(history.iter().filter(|it| it.entry == Entry::ThrownRetried).map(|it| &it.space));
     let listed: BTreeSet<_> = history
         .iter()
         .filter_map(
@@ -162,7 +165,9 @@ fn check_retries(history: &[Record], verdict: &mut Verdict) {
         .collect();
     for Record { space, entry, .. } in history {
         let Entry::RunReceipt { receipt, .. } = entry else { continue };
-        if receipt.attempt > 1 && !listed.contains(&receipt.id) {
+        let has_thrown = || matches!(receipt.cause, Cause::Script { tag, .. } if index.plans.get(&tag).is_some_and(|it| it.script.end == End::ThrowOnce));
+        if receipt.attempt > 1 && !listed.contains(&receipt.id) && !(in_bulk.contains(space) && has_thrown())
+        {
             verdict.flag(Violation::PhantomRun, space, format_args!("nobody retried {receipt:?}"));
         }
     }

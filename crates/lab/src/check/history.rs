@@ -40,6 +40,10 @@ pub enum Entry {
         script: Script,
         answer: Option<Accepted>,
     },
+    /// These posts were one request, in this order.
+    Batch(Vec<Tag>),
+    /// A client has asked to retry all failures whose handlers threw, without looking at them.
+    ThrownRetried,
     Commit {
         commit: Commit,
         answer: CommitAnswer,

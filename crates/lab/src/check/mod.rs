@@ -4,6 +4,7 @@
 //! claims to have put it. The checker replays them in that order on a plain map, and demands that
 //! every read fits and that the order agrees with real time. A false claim can only fail the check.
 
+mod batches;
 pub mod calls;
 mod change_feeds;
 pub mod clocks;

@@ -11,6 +11,8 @@ pub enum Violation {
     /// An accepted event neither committed nor failed visibly.
     EventLost,
     EventDoubled,
+    /// Its events were not accepted in a row, or only some were.
+    BatchBroken,
     /// A run committed that nobody asked for, or that threw or was rejected.
     PhantomRun,
     /// A run saw something other than the state that its commit follows.

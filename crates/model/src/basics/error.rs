@@ -23,6 +23,11 @@ impl ApiError {
         Self { is_kept: true, ..self }
     }
 
+    /// Names the event of a batch that it is for.
+    pub fn about_event(self, index: usize) -> Self {
+        Self { message: format!("events[{index}]: {}", self.message), ..self }
+    }
+
     /// Whether a repeat under the same key may fare better, and so may an earlier attempt that is still on its way.
     pub fn leaves_key_open(&self) -> bool {
         self.code.is_retryable()

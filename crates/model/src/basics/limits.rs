@@ -71,6 +71,10 @@ pub const INDEX_KEYS: usize = 256;
 /// So far from the largest float that no sum overflows.
 pub const INDEX_AMOUNT: f64 = 1e200;
 
+/// The events of one post, and their payloads together.
+pub const BATCH_EVENTS: usize = 1_000;
+pub const BATCH_BYTES: usize = 8 * MIB;
+
 pub const COMMIT_DOCS: usize = 10_000;
 pub const COMMIT_BYTES: usize = 8 * MIB;
 

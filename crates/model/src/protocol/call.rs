@@ -78,9 +78,9 @@ impl Call {
 
     /// Whether a refusal of it tells a client that nothing has changed.
     pub(super) fn is_clients_write(&self) -> bool {
-        use Request::{Commit, Delete, Guarded, Hook, Post};
+        use Request::{Commit, Delete, Guarded, Hook, Post, PostAll};
         let (Self::Space(_, request) | Self::Issued(_, request, _)) = self else { return false };
-        matches!(request, Post { .. } | Hook(_) | Commit(_) | Guarded(..) | Delete { .. })
+        matches!(request, Post { .. } | PostAll(_) | Hook(_) | Commit(_) | Guarded(..) | Delete { .. })
     }
 
     pub(super) fn message(&self, id: CallId, patience: Millis) -> Message {

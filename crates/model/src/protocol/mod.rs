@@ -1,6 +1,7 @@
 //! What nodes say to each other, and how a call finds its leader.
 
 pub mod backup;
+pub mod bulk;
 mod call;
 pub mod caller;
 pub mod change_feed;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::backlog::{Backlog, Pending, PendingKind, Waits};
 use crate::backup::{Part, Pin, PinnedRead, RestoreStep, RowPage};
 use crate::bounds::BoundsChange;
+use crate::bulk::{Batch, Cleared, Clearing};
 use crate::event::{EventId, EventStatus, ListedFailure, LogLine};
 use crate::feed::Holder;
 use crate::hook;
@@ -155,6 +156,10 @@ pub enum Request {
     /// `Committed`, or `Done` for a rehearsal. Each `Deploy`, of another program, under its condition and all in one commit.
     /// From version 6.
     DeployAll { deploys: Vec<(Request, Option<Expect>)>, is_rehearsal: bool },
+    /// `Accepted`. From version 6.
+    PostAll(Arc<Batch>),
+    /// `Cleared`. Only with a guard, and from version 6.
+    ClearFailures(Box<Clearing>),
 }
 
 impl Request {
@@ -162,6 +167,7 @@ impl Request {
     pub fn is_repeatable(&self) -> bool {
         match self {
             Self::Post { key, .. } => key.is_some(),
+            Self::PostAll(batch) => batch.is_repeatable(),
             Self::Commit(commit) => commit.key.is_some(),
             Self::Guarded(_, guard) => guard.key.is_some(),
             Self::Deploy { .. }
@@ -419,6 +425,9 @@ pub enum Response {
     IndexErrors(Vec<(BrokenIndex, Json)>),
     Changes(Box<crate::change_feed::Stride>),
     Releases(Box<ReleaseAnswer>),
+    /// What each event's id is made of.
+    Accepted(Vec<(Seq, crate::Leadership)>),
+    Cleared(Cleared),
 }
 
 /// Why a request got no [`Response`].

@@ -89,7 +89,11 @@ impl Account {
     }
 
     pub fn cost_of(&self, request: &Request, weight: usize) -> Micros {
-        let own = if matches!(request, Request::Post { .. }) { self.event_cost } else { EVENT_COST };
+        let own = match request {
+            Request::Post { .. } => self.event_cost,
+            Request::PostAll(batch) => batch.events.len() as Micros * self.event_cost,
+            _ => EVENT_COST,
+        };
         own + WEIGHT_COST * weight as Micros
     }
 }

@@ -430,12 +430,16 @@ impl Admission {
 impl Arrival {
     /// All else finishes work that was already accepted, or is rare.
     fn is_new_work(&self) -> bool {
-        matches!(self.request, Request::Post { .. } | Request::Hook(_) | Request::Commit(_))
+        matches!(
+            self.request,
+            Request::Post { .. } | Request::PostAll(_) | Request::Hook(_) | Request::Commit(_)
+        )
     }
 
     fn ticket(&self) -> Option<RequestTag> {
         let (user, key) = match &self.request {
             Request::Post { user, key, .. } => (user.name(), key),
+            Request::PostAll(batch) => (batch.user.name(), &batch.key),
             Request::Commit(commit) => (&commit.user, &commit.key),
             _ => return None,
         };

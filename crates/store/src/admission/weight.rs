@@ -7,6 +7,10 @@ pub fn weight_of(request: &Request) -> usize {
     let size = |value: &Option<Json>| value.as_ref().map_or(0, Json::byte_len);
     let (rows, bytes) = match request {
         Request::Post { payload, user, .. } => (0, payload.byte_len() + user.bytes_of_claims()),
+        Request::PostAll(batch) => (
+            batch.events.len(),
+            batch.events.iter().map(|it| it.payload.byte_len() + batch.user.bytes_of_claims()).sum(),
+        ),
         Request::Hook(delivery) => (0, delivery.body.len()),
         Request::Commit(commit) => (
             commit.expect.len() + commit.writes.len(),

@@ -613,6 +613,8 @@ pub enum FirstAnswer {
     Posted(Seq, Leadership),
     /// A post found no such program or stream.
     NotFound,
+    /// From version 6.
+    Cleared(tidewell_model::bulk::Cleared),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -24,6 +24,7 @@ pub use self::events::idempotency::KeyClaim;
 pub use cache::Cache;
 pub use deletion::{Erasure, being_deleted};
 pub use direct::barrier::{can_stop_a_program, values_are_behind};
+pub use direct::clearing::Step as ClearingStep;
 pub use direct::deploy::no_such_program;
 pub use edit::{Edit, MAX_WRITTEN_BYTES, Setting, Subject, Yield};
 pub use effects::attempts::SHORT_BACKOFF;

@@ -5,6 +5,7 @@ mod allowance;
 mod alternation;
 mod backlogs;
 mod backups;
+mod bulk;
 mod carrying;
 mod damage;
 mod deletion;

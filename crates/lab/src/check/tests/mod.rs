@@ -254,6 +254,16 @@ fn lost_doubled_and_phantom_events_are_found() {
 }
 
 #[test]
+fn a_batch_that_is_not_in_a_row_or_only_partly_accepted_is_found() {
+    finds(Violation::BatchBroken, |story| story.add("", "one", Entry::Batch(vec![10, 20])));
+    finds(Violation::BatchBroken, |story| {
+        let script = script(90, vec![], End::Return);
+        story.add("", "one", Entry::Post { program: "a.0".into(), script, answer: None });
+        story.add("", "one", Entry::Batch(vec![20, 90]));
+    });
+}
+
+#[test]
 fn after_a_restore_only_later_work_is_judged_and_no_id_may_recur() {
     // The restore follows a post that never ran, and whose seq the second post takes again.
     let violations = |lost_id: &str, breakage: fn(&mut Story)| {

@@ -45,6 +45,7 @@ fn as_given(write: &Request, expect: Option<Expect>) -> Json {
         Request::DismissFailure(id) | Request::ForceDismissal(id) => {
             text(("dismiss", id.to_string()), expect)
         }
+        Request::ClearFailures(step) => text(("clear failures", step), expect),
         Request::CancelTimer(due, number) => text(("cancel timer", due, number), expect),
         Request::CancelRequest(id) => text(("cancel request", id.to_string()), expect),
         // It takes no guard, and is refused.

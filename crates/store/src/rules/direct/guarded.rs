@@ -123,11 +123,12 @@ pub(super) fn miss(expect: Expect, version: Seq) -> Option<String> {
     })
 }
 
-fn response_of(answer: FirstAnswer) -> std::result::Result<Response, ApiError> {
+pub(super) fn response_of(answer: FirstAnswer) -> std::result::Result<Response, ApiError> {
     match answer {
         FirstAnswer::Seq(seq) | FirstAnswer::Posted(seq, _) => Ok(Response::Committed(seq)),
         FirstAnswer::Mismatch(text) => Err(kept_refusal(&text)),
         FirstAnswer::NotFound => Err(ApiError::new(ErrorCode::NotFound, "there was no such stream")),
+        FirstAnswer::Cleared(cleared) => Ok(Response::Cleared(cleared)),
         FirstAnswer::Deployed(code, seq) => Ok(Response::Deployed { code, seq }),
         FirstAnswer::Retried(id, seq) => {
             Ok(Response::Event(EventStatus { id, seq, finished: None, cause: Default::default() }))

@@ -6,6 +6,7 @@ mod adoption;
 mod ageing;
 pub(super) mod barrier;
 pub mod changes;
+pub mod clearing;
 mod commit;
 mod confined_triggers;
 pub(super) mod declarations;

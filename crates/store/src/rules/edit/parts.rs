@@ -174,7 +174,7 @@ parts! {
         header secrets_mut: Secrets = cold.setup.secrets;
     }
     Commits {
-        calls changes, failures, followed, keys, programs, quota, requests, secrets, timers, triggers, values;
+        calls changes, failures, followed, keys, programs, queue, quota, requests, secrets, timers, triggers, values;
         header has_faults_mut: bool = cold.setup.has_faults;
     }
     Programs {

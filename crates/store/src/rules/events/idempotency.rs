@@ -5,6 +5,7 @@
 
 use serde::Serialize;
 use smallvec::SmallVec;
+use tidewell_model::bulk::Batch;
 use tidewell_model::request::{Commit, Expect, Guard, Request};
 use tidewell_model::{ErrorCode, Json, Millis, Seq, Text, UnixMs};
 use uuid::Uuid;
@@ -54,6 +55,14 @@ impl KeyClaim {
         Self::new(user, key, &("post", program, stream, Raw(payload.as_bytes())))
     }
 
+    pub fn of_batch(Batch { events, user, key, .. }: &Batch) -> Option<Self> {
+        let key = key.as_ref()?;
+        let events = events
+            .iter()
+            .map(|it| (&*it.program, &*it.stream, Raw(it.payload.as_bytes()), it.key.as_deref()));
+        Some(Self::new(user, key, &("batch", Vec::from_iter(events))))
+    }
+
     pub fn of_commit(Commit { expect, writes, user, key, skips_triggers }: &Commit) -> Option<Self> {
         #[derive(Serialize)]
         enum Expected {
@@ -86,6 +95,10 @@ impl KeyClaim {
         let digest = *blake3::hash(&both).as_bytes().first_chunk().expect("a hash has 32 bytes");
         Self { user: user.clone(), key: key.clone(), digest, fingerprint, made_at: uuid_v7_time(key) }
     }
+}
+
+pub(super) fn key_reused() -> Problem {
+    Problem::refused(ErrorCode::KeyReused, "this idempotency key has been used for a different request")
 }
 
 fn uuid_v7_time(key: &str) -> Option<UnixMs> {
@@ -147,10 +160,7 @@ impl Edit<'_, part::Keys> {
     pub(in crate::rules) fn first_answer(&mut self, claim: Option<&KeyClaim>) -> Result<Option<FirstAnswer>> {
         let Some(claim) = claim else { return Ok(None) };
         match self.earlier_use(claim)? {
-            Some(earlier) if earlier.fingerprint != claim.fingerprint => Err(Problem::refused(
-                ErrorCode::KeyReused,
-                "this idempotency key has been used for a different request",
-            )),
+            Some(earlier) if earlier.fingerprint != claim.fingerprint => Err(key_reused()),
             Some(KeyUse { answer, .. }) => Ok(Some(answer)),
             None => {
                 self.check_is_young(claim).and_then(|()| self.check_is_no_former_key(claim)).map(|()| None)

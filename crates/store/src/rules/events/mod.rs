@@ -2,6 +2,7 @@
 //! `outcomes`, `failures`, `logs`, `periods` and `sweep`.
 
 pub mod backlog;
+mod batches;
 mod failures;
 pub(super) mod hooks;
 pub mod idempotency;

@@ -10,6 +10,9 @@ use crate::part;
 use crate::problem::{Problem, Result};
 use crate::rules::{Edit, Growth};
 
+pub(super) const STREAM_CAME_LATER: &str =
+    "the stream did not exist when this idempotency key was first used, so post under a new key";
+
 pub struct Post {
     pub program: Name,
     pub stream: Name,
@@ -32,9 +35,8 @@ impl Edit<'_, part::Posts> {
                 FirstAnswer::Posted(seq, leadership) => (seq, leadership),
                 FirstAnswer::Seq(seq) => (seq, Leadership::NONE),
                 FirstAnswer::NotFound => {
-                    let since = "the stream did not exist when this idempotency key was first used, so post under a new key";
                     return match self.check_stream(&program, &stream) {
-                        Ok(()) => Ok(Err(ApiError::new(ErrorCode::NotFound, since).kept())),
+                        Ok(()) => Ok(Err(ApiError::new(ErrorCode::NotFound, STREAM_CAME_LATER).kept())),
                         Err(Problem::Refused(error)) => Ok(Err(error.kept())),
                         Err(problem) => Err(problem),
                     };
@@ -59,6 +61,14 @@ impl Edit<'_, part::Posts> {
         }
         self.queue().check_backlog(std::slice::from_ref(&program), &user, key.as_ref())?;
         self.quota().check_room_for_event(&program)?;
+        self.accept_post(Post { program, stream, payload, user, key, cause }, claim).map(Ok)
+    }
+
+    pub(super) fn accept_post(
+        &mut self,
+        Post { program, stream, payload, user, key, cause }: Post,
+        claim: Option<KeyClaim>,
+    ) -> Result<EventStatus> {
         let mut event = self.new_event(program, stream.as_str().into(), payload, Source::User { user });
         (event.key, event.cause) = (key, cause);
         let status = EventStatus { id: event.id.clone(), seq: event.seq, finished: None, cause: Cause::NONE };
@@ -66,10 +76,10 @@ impl Edit<'_, part::Posts> {
         self.keys().keep_first_answer(claim, answer);
         self.queue().accept(event)?;
         self.counters.events_posted += 1;
-        Ok(Ok(status))
+        Ok(status)
     }
 
-    fn check_stream(&mut self, program: &Name, stream: &Name) -> Result<()> {
+    pub(super) fn check_stream(&mut self, program: &Name, stream: &Name) -> Result<()> {
         let installed = self.existing_program(program)?;
         if !installed.program.manifest.streams.contains(stream) {
             return Err(Problem::not_found(format!("the program {program:?} has no stream {stream:?}")));

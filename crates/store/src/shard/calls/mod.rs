@@ -1,5 +1,6 @@
 //! Which rule or reader each request goes to.
 
+mod clearing;
 mod holder;
 mod hooks;
 mod releases;
@@ -105,7 +106,10 @@ impl Shard {
                 self.rehearse(call, |edit| edit.programs().rehearse_deploy(deploys))
                     .map(|()| Some(Response::Done))
             }
-            Request::Guarded(write, guard) => self.write_guarded(call, *write, guard),
+            Request::Guarded(write, guard) => match *write {
+                Request::ClearFailures(step) => self.clear_failures(call, &step, &guard),
+                write => self.write_guarded(call, write, guard),
+            },
             Request::Deploy { .. }
             | Request::DeployAll { .. }
             | Request::Upgrade { .. }
@@ -114,6 +118,7 @@ impl Shard {
             | Request::CancelTimer(..)
             | Request::CancelRequest(_)
             | Request::RetryFailure(_)
+            | Request::ClearFailures(_)
             | Request::ForceRetry(_)
             | Request::ForceDismissal(_)
             | Request::DismissFailure(_) => self.write_guarded(call, request, Guard::default()),
@@ -123,6 +128,11 @@ impl Shard {
                 let status =
                     self.edit_and_stay_open(call.context, call.space, |edit| edit.posts().post(post))?;
                 self.answer_or_wait(call, status.map_err(Problem::Refused)?, wait)
+            }
+            Request::PostAll(batch) => {
+                let places =
+                    self.write_under_key(call, |edit, claim| edit.posts().post_all(&batch, claim))?;
+                Ok(Some(Response::Accepted(places)))
             }
             Request::Hook(delivery) => self.take_webhook(call, &delivery),
             Request::Event { id, only_for, wait } => self.event(call, id, only_for, wait),

@@ -56,7 +56,7 @@ impl Restores {
     pub fn check(&self, space: &Name, request: &Request, now: Millis) -> Result<()> {
         use Request::*;
         match (self.closed.get(space), request) {
-            (None, Post { .. } | Hook(_) | Commit(_) | Guarded(..))
+            (None, Post { .. } | PostAll(_) | Hook(_) | Commit(_) | Guarded(..))
                 if self.waiting_to_close(space, now).is_some() =>
             {
                 Err(Problem::Refused(being_restored(space)))

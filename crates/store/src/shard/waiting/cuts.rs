@@ -40,7 +40,14 @@ impl CutHold {
         self.is_on()
             && (matches!(
                 request,
-                Deliver(_) | Post { .. } | Hook(_) | Commit(_) | Guarded(..) | Delete { .. } | Restore(..)
+                Deliver(_)
+                    | Post { .. }
+                    | PostAll(_)
+                    | Hook(_)
+                    | Commit(_)
+                    | Guarded(..)
+                    | Delete { .. }
+                    | Restore(..)
             ) || adds_a_release())
     }
 }

@@ -1,0 +1,80 @@
+//! Requests in bulk at the gates, and across a change of leader.
+
+use tidewell_model::bulk::{Batch, Batched, Cleared, Clearing, Remedy};
+use tidewell_model::request::{Guard, Request, Response};
+use tidewell_model::version::SIXTH;
+use tidewell_model::{ErrorCode, EventErrorCode, limits};
+
+use crate::shorthand::*;
+use crate::world::*;
+
+fn batch(key: Option<&str>, keys: &[Option<&str>]) -> Request {
+    let event = |key: &Option<&str>| Batched {
+        program: name("p"),
+        stream: name("add"),
+        payload: json("1"),
+        key: key.map(Into::into),
+    };
+    let (events, key) = (keys.iter().map(event).collect(), key.map(Into::into));
+    Request::PostAll(Batch { events, user: "ann".into(), key, cause: Default::default() }.into())
+}
+
+fn all(remedy: Remedy, key: &str) -> Request {
+    let step = Clearing { remedy, program: None, code: None, rest: None };
+    Request::Guarded(
+        Request::ClearFailures(step.into()).into(),
+        Guard { key: Some(key.into()), ..Guard::default() },
+    )
+}
+
+fn with_two_failures(world: &mut World) {
+    world.drive(|shard, context| shard.raise_version(context, SIXTH));
+    world.install("a");
+    world.ok("a", batch(None, &[None, None]));
+    (0..2).for_each(|_| _ = world.handle_next("a", failed(EventErrorCode::HandlerThrew), vec![]));
+}
+
+#[test]
+fn the_next_leader_knows_every_key_of_a_batch() {
+    in_every_mode(|world| {
+        world.install("a");
+        let request = batch(Some("whole"), &[Some("a"), None, Some("b")]);
+        let first = world.ok("a", request.clone());
+        for _ in 0..2 {
+            assert_eq!(world.ok("a", request.clone()), first);
+            world.ok("a", post("1", Some("a"), 0));
+            world.ok("a", batch(None, &[Some("b"), Some("a")]));
+            assert_eq!(world.status("a").pending_events, 3);
+            world.change_leader();
+        }
+    });
+}
+
+#[test]
+fn while_the_time_is_unknown_nothing_is_accepted_or_retried_and_no_key_is_used() {
+    in_every_mode(|world| {
+        with_two_failures(world);
+        let requests = [batch(Some("whole"), &[Some("a"), None]), all(Remedy::Retry, "k")];
+        world.now.is_unknown = true;
+        assert_eq!(requests.clone().map(|it| code_of(world.call("a", it))), [ErrorCode::Unavailable; 2]);
+        assert_eq!((world.status("a").pending_events, world.failures("a").len()), (0, 2));
+        world.now.is_unknown = false;
+        requests.into_iter().for_each(|it| _ = world.ok("a", it));
+        assert_eq!((world.status("a").pending_events, world.failures("a").len()), (4, 0));
+    });
+}
+
+#[test]
+fn a_full_queue_refuses_a_batch_and_retries_but_no_repeat_or_dismissal() {
+    let world = &mut World::with_executors(Mode::Warm, 1);
+    with_two_failures(world);
+    let first = world.ok("a", batch(None, &[Some("a")]));
+    (0..limits::PENDING_EVENTS_FOR_POSTS / 1_000)
+        .for_each(|_| _ = world.ok("a", batch(None, &[None; 1_000])));
+    for request in [batch(None, &[Some("a"), None]), all(Remedy::Retry, "k")] {
+        assert_eq!(code_of(world.call("a", request)), ErrorCode::Overloaded);
+    }
+    assert_eq!(world.ok("a", batch(None, &[Some("a")])), first);
+    let dismissed = world.ok("a", all(Remedy::Dismiss, "k"));
+    assert!(matches!(dismissed, Response::Cleared(Cleared { done: 2, skipped: 0, rest: None, .. })));
+}

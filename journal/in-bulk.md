@@ -1,0 +1,45 @@
+# In bulk
+
+## The problem
+
+To keep events in order, a client had to await each post. From a queue that gave 81 events a second. Retrying 5,000 failures took a hand-made pipeline and 70 s.
+
+## A batch is one edit
+
+| Option | Verdict |
+|---|---|
+| The gateway posts them one by one, without waiting (*reasoned*) | A change of leader in between reorders them, or accepts half. |
+| Posts that name the key of the one before (*reasoned*) | Keeps the order, but is not all or none, and each pays for a request. |
+| **One request, and one rule that checks all events and then accepts them** | Built. An edit is whole or nothing already, also in a backup and through a split. |
+
+An event's key is the very row that a single post writes, so a consumer may divide its messages differently after a crash.
+Clients need a key for the whole request too: they repeat, bar and redate by it. Deriving keys for the events from it would cost a row each. It stores only the first seq instead, and a repeat counts on from there, since the new events' seqs are consecutive.
+
+A refusal is kept only under the request's key. Keeping a 404 under a thousand innocent keys would make a queue's ids useless after one deploy that came late.
+
+A batch passes the bounds on backlog and room where its first event would, as a commit does with its triggers. Otherwise a space that takes 100 ms of work at a time would refuse a large batch for ever.
+
+## Failures go in steps
+
+| Option | Verdict |
+|---|---|
+| The command lists them and retries each (*reasoned*) | Three clients would need that logic, and it downloads every payload. |
+| A stored job that the leader works through (*reasoned*) | Needs a row, a chore and a way to ask after it, for what takes a second. |
+| **A request reads up to 250, and gives a cursor** | Built. The cursor ends at the number of the last failure that was listed at the start, so one that fails again is left alone. |
+
+A retry changes rows before it finds that it must refuse, so each failure is an edit of its own. The step's counts are stored under its key afterwards.
+A first step uses its key even if it finds nothing, or a late copy of it would dismiss later failures. Only a full space skips that.
+If a leader dies with just the first part of a step committed, the repeat counts too few.
+
+## What was measured
+
+`sdk/test/bench-bulk.ts` has one Node.js client 4 ms from three stores and three executors. All shared three cores of a busy machine. The handler checks the order, and writes two documents.
+
+| Batches of | Without keys | With UUIDv7 keys | With keys like `m-7` |
+|---|---|---|---|
+| 1 | 103 | 101 | 106 |
+| 10 | 1,014 | 906 | 1,084 |
+| 100 | 8,285 | 7,893 | 7,880 |
+| 1,000 | 36,658 | 28,486 | 29,251 |
+
+Those are events a second. The handlers kept up.
