@@ -7,7 +7,7 @@ use crate::support::{Reply, Space, assert_contains, each, stderr, stdout};
 const NOTES: &str = "on: {
     note(ctx, it) { ctx.set('order', [...(ctx.get('order') ?? []), it]); return ctx.event.key ?? null; },
     go(ctx, it) {
-        if (!ctx.get('mended')) throw new Error('not yet');
+        if (!ctx.get('mended')) throw new Error(`not yet: ${Math.random()}`);
         ctx.set('done/' + it, ctx.event.attempt);
     },
     ask(ctx) { ctx.send('p/go', 'asked', { replyTo: '_answer' }); },
@@ -116,6 +116,7 @@ fn all_failures_are_retried_once_and_those_that_are_final_are_counted() {
     space.run("ask", "null");
     space.wait_for_failures(1);
     fail(&space, "p", 600);
+    let errors = each(&space.wait_for_failures(601).into(), "error");
     let step = |key: &str, after: &str| {
         space
             .send_with(&format!("POST failures/retry?after={after}"), &[("idempotency-key", key)], "")
@@ -132,8 +133,9 @@ fn all_failures_are_retried_once_and_those_that_are_final_are_counted() {
         after = answer["next"].clone();
     }
     assert_eq!(counts, [600, 1]);
-    let attempts = each(&space.wait_for_failures(601).into(), "attempt");
-    assert_eq!(attempts, [1].into_iter().chain([2; 600]).collect::<Value>());
+    let failures = space.wait_for_failures(601).into();
+    assert_eq!(each(&failures, "error"), errors, "each has drawn its own number again");
+    assert_eq!(each(&failures, "attempt"), [1].into_iter().chain([2; 600]).collect::<Value>());
 
     space.as_user("ada", "post").send("POST failures/dismiss", "").fails(403, "forbidden");
     assert_contains(

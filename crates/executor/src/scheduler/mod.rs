@@ -55,6 +55,7 @@ pub struct Scheduler {
     lead: lead::Lead,
     long: Rare<long::LongRuns>,
     reruns: Rare<reruns::Reruns>,
+    seeds_ahead: Rare<seeds::SeedsAhead>,
     /// Those of them whose runs used up a time slice.
     preempted: VecDeque<JobId>,
     resting: resting::Resting,
@@ -144,7 +145,10 @@ impl Scheduler {
     }
 
     pub fn bytes(&self) -> usize {
-        self.queue.bytes() + self.queue.table_bytes() + self.jobs.len() * size_of::<Job>()
+        self.queue.bytes()
+            + self.queue.table_bytes()
+            + self.jobs.len() * size_of::<Job>()
+            + self.seeds_ahead.used().map_or(0, seeds::SeedsAhead::bytes)
     }
 
     pub fn trade(&mut self, spare: &mut Self, trade: Trade) {

@@ -273,6 +273,11 @@ impl Queue {
         waiting.range(waiting.len().saturating_sub(limit)..).map(|queued| queued.seq).collect()
     }
 
+    /// Those at the front of the program's line that are at hand.
+    pub(super) fn next_events(&self, program: &Name) -> impl Iterator<Item = &Event> {
+        self.lines.get(program).into_iter().flat_map(|line| &line.waiting).map_while(|it| it.event.as_deref())
+    }
+
     pub fn hold(&mut self, program: &Name) {
         self.held.insert(program.clone());
     }

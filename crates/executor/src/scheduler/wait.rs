@@ -146,8 +146,8 @@ impl Scheduler {
         id: JobId,
         hash: CodeHash,
     ) -> Option<Arc<Code>> {
+        let mut loads = Vec::from_iter(self.find_seed(view, id));
         let job = self.jobs.get_mut(id.0).expect("the job has not ended");
-        let mut loads = Vec::from_iter(job.find_seed());
         job.code = job.code.take().filter(|code| code.hash == hash).or_else(|| cx.code(runner, &hash));
         if job.code.is_none() {
             loads.push(Want::Code(hash));
