@@ -42,4 +42,9 @@ If a leader dies with just the first part of a step committed, the repeat counts
 | 100 | 8,285 | 7,893 | 7,880 |
 | 1,000 | 36,658 | 28,486 | 29,251 |
 
-Those are events a second. The handlers kept up.
+Those are events a second, and the handlers kept up. Two more runs gave 29,463 to 35,424 for batches of 1,000. Each batch takes a round trip and a commit, so small ones are bound by those.
+
+5,000 failures were queued again in 0.3 s, but then took 6.1 s to run. A retry loads the seed of its first run, and a program's events wait for each other, so each cost a round trip to the store.
+A retry that must load its seed now asks for those of the next 63 too. All 5,000 have then run after 0.29 and 0.34 s.
+
+The simulator and the checker send batches with some, all or no events keyed, repeat single events of them, and retry all that has thrown. They check that a batch's seqs are consecutive, and that all of it runs or none.

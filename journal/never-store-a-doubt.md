@@ -164,6 +164,7 @@ Three machines with one dead and one wrong clock refuse events, which they used 
 | 0.5.0 stores open cancels, held timers and disputed events in 12 spaces, and this release takes over | No timer was early. Each undecidable cancel and each handler that read a disputed time was listed. |
 | With the three wrong answers ended: `sim --timers` | 3,000 new seeds pass. So do 100 each of `--wrong-clocks`, `--one-wrong-clock` and ordinary seeds. |
 | The same under [the recorder](checking-0-6.md), with all faults, cuts and wrong clocks, 16 seeds of 100 s | 13 passed. In 54104 a paused leader's warning spoke of a rollback, and is reworded. In 54115 the recorder took a retryable 413 that came before the success for a changed answer. In 54114, [points stayed dated ahead](bugs/points-stay-dated-ahead.md). |
+| With one window for all links | 1,150 seeds of `sim --timers` pass, 60 each of `--wrong-clocks` and `--one-wrong-clock`, and 40 ordinary ones. |
 
 The files on time had 3,141 lines without their tests at a35585d0, and now have 2,719, of which 157 serve only until `finalize`. That is less than the 900 that we had hoped to delete, since referees and held timers stay.
 
