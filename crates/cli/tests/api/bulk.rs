@@ -2,7 +2,8 @@
 
 use serde_json::{Value, json};
 
-use crate::support::{Reply, Space, assert_contains, each, stderr, stdout};
+use crate::releases::release;
+use crate::support::{Reply, Space, assert_contains, each, source, stderr, stdout};
 
 const NOTES: &str = "on: {
     note(ctx, it) { ctx.set('order', [...(ctx.get('order') ?? []), it]); return ctx.event.key ?? null; },
@@ -108,6 +109,15 @@ fn one_bad_event_refuses_all_and_uses_up_no_events_key() {
     space.get("docs/order").fails(404, "not_found");
     post_all(&space, Some("late"), &events).is(202);
     assert_eq!(order(&space), json!([1]));
+}
+
+#[test]
+fn a_new_space_has_its_release_for_a_batch() {
+    let home = Space::new();
+    release(&home, json!({ "p": { "source": source(NOTES) } }));
+    let space = Space::on(home.cluster.clone(), &format!("{}-new", home.name));
+    post_all(&space, None, &[note(1, None), note(2, None)]).is(202);
+    assert_eq!(order(&space), json!([1, 2]));
 }
 
 #[test]

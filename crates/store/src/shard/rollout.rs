@@ -72,6 +72,7 @@ impl RolloutState {
 fn needs_programs(request: &Request, release: &Release, may_read: bool) -> bool {
     match request.unguarded() {
         Request::Post { program, .. } => release.programs.contains_key(program),
+        Request::PostAll(batch) => batch.events.iter().any(|it| release.programs.contains_key(&it.program)),
         Request::Commit(_) | Request::Deploy { .. } | Request::DeployAll { is_rehearsal: false, .. } => true,
         Request::SetSecret { value, .. } => value.is_some(),
         Request::Read(selection) => may_read && involves_derived_values(selection),
