@@ -12,6 +12,7 @@ all nodes share one page cache and one disk, and no node has its CPU taken by a 
 | 3. What do three machines hold with a twentieth of the documents, and do twelve hold four fifths of that each? | Twelve servers of four cores, first three of them alone, and four generators |
 | 4. Once relief heeds only a lasting theft and effects gather for less, is the service calm, and within the limits? Only a model has tried that rule, and no host can be made to steal here. | The nine of the second run, and their generators |
 | 5. At full size, where do the typical event and the slowest 1% spend their time, hop by hop? What is the least that these machines allow, by a bare log? How long are their hosts' stalls, and of one core or all? Which of the tick's settings shorten the tail there? | The same |
+| 6. The slow events are those of the busiest lane, which waits for a core while others are idle. That is how a guest's kernel places threads among halted cores, and it does not show here. Does a priority or a core of its own help? Does the planner now outwait the hosts' spells? | The same, with five generators, since three were robbed too |
 
 ## 1. With calm placement
 
