@@ -2,8 +2,12 @@
 
 use std::time::Duration;
 
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use hyper::Uri;
-use jsonwebtoken::{Algorithm, DecodingKey};
+use jsonwebtoken::Algorithm;
+use ring::signature::{
+    ECDSA_P256_SHA256_FIXED, ED25519, RSA_PKCS1_2048_8192_SHA256, RsaPublicKeyComponents, UnparsedPublicKey,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewell_model::ids::excerpt;
@@ -16,6 +20,7 @@ const MOST_KEYS: usize = 50;
 /// 2,048 to 8,192 bits, in base64.
 const MODULUS_LENGTH: std::ops::RangeInclusive<usize> = 342..=1367;
 const LONGEST_FIELD: usize = 256;
+const UNCOMPRESSED_POINT: u8 = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Key {
@@ -40,18 +45,29 @@ impl Key {
         }
     }
 
+    /// By ring, since the JWT library's own arithmetic takes several times as long.
     pub fn has_signed(&self, message: &str, signature: &str) -> bool {
-        let verify =
-            |key| jsonwebtoken::crypto::verify(signature, message.as_bytes(), &key, self.algorithm());
-        self.decoded().and_then(verify).unwrap_or(false)
-    }
-
-    fn decoded(&self) -> jsonwebtoken::errors::Result<DecodingKey> {
-        match &self.numbers {
-            Numbers::Rsa { n, e } => DecodingKey::from_rsa_components(n, e),
-            Numbers::P256 { x, y } => DecodingKey::from_ec_components(x, y),
-            Numbers::Ed25519 { x } => DecodingKey::from_ed_components(x),
-        }
+        let (message, decode) = (message.as_bytes(), |text: &str| BASE64_URL_SAFE_NO_PAD.decode(text).ok());
+        // Some providers pad a key's numbers, with '=' or with a leading zero.
+        let number = |text: &str| decode(text.trim_end_matches('='));
+        let verify = || {
+            let signature = &decode(signature)?;
+            match &self.numbers {
+                Numbers::Rsa { n, e } => {
+                    let (n, e) = (number(n)?, number(e)?);
+                    let key = RsaPublicKeyComponents { n: n.strip_prefix(&[0]).unwrap_or(&n), e: &e[..] };
+                    key.verify(&RSA_PKCS1_2048_8192_SHA256, message, signature).ok()
+                }
+                Numbers::P256 { x, y } => {
+                    let point = [vec![UNCOMPRESSED_POINT], number(x)?, number(y)?].concat();
+                    UnparsedPublicKey::new(&ECDSA_P256_SHA256_FIXED, point).verify(message, signature).ok()
+                }
+                Numbers::Ed25519 { x } => {
+                    UnparsedPublicKey::new(&ED25519, number(x)?).verify(message, signature).ok()
+                }
+            }
+        };
+        verify().is_some()
     }
 }
 
@@ -95,7 +111,7 @@ impl Jwk {
         let key = Key { id: self.kid, numbers };
         let is_for_this = self.r#use.is_none_or(|it| it == "sig")
             && self.alg.is_none_or(|it| algorithm_named(&it) == Some(key.algorithm()));
-        (is_for_this && key.decoded().is_ok()).then_some(key)
+        is_for_this.then_some(key)
     }
 }
 
