@@ -278,6 +278,23 @@ test("a provider's token is for one tenant", async (t) => {
   assert.match(await ask(former), /^401.*sign in again/);
 });
 
+test("issuers come back with a whole restore, and only later tokens open the spaces that the backup lacked", async (t) => {
+  const { provider, cluster, add } = await start(t);
+  await add();
+  const [backup, earlier] = [join(scratchFolder(), "backup"), await provider.sign({ org_id: "new" })];
+  await cluster.command("backup", "--to", backup);
+  await sleep(1000);
+  const { cluster: restored, ask } = await startCluster(t);
+  await provider.stop();
+  await restored.command("restore", "--from", backup);
+  const inNew = (token: string) => ask(token, "spaces/t-new/docs?prefix=inbox/ada/");
+  assert.match(await ask(await provider.sign()), /^200/);
+  await eventually("a later token", async () =>
+    (await inNew(await provider.sign({ org_id: "new" }))).startsWith("200"),
+  );
+  assert.match(await inNew(earlier), /^401.*restored/);
+});
+
 test("keys come over HTTPS only with a certificate that the nodes trust", async (t) => {
   const folder = scratchFolder();
   const certify = async (name: string) => {

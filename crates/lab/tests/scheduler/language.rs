@@ -285,7 +285,7 @@ impl Machine<'_> {
             },
             Op::User => {
                 let Entrance::Query(call) = &self.spec.entry else { panic!("only a query has this") };
-                self.number += run.user(call).len() as u64;
+                self.number += (run.user(call).len() + call.user.bytes_of_claims()) as u64;
             }
             Op::Spin(slices) => (0..*slices).try_for_each(|_| run.spin())?,
             Op::Throw => return Err(thrown()),

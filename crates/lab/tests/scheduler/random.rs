@@ -12,7 +12,7 @@ use tidewell_model::request::{LoadFault, QueryCall, Request, Selection};
 use tidewell_model::run::ListQuery;
 use tidewell_model::watch::Target;
 use tidewell_model::wave::IdRange;
-use tidewell_model::{DocId, Json};
+use tidewell_model::{DocId, Json, User};
 
 use crate::followers::{listed, slow_down_waves, told};
 use crate::language::{HAS_WORDS, Op, get, id, name, set};
@@ -338,6 +338,7 @@ fn watched_queries_show_only_committed_results_of_their_own_and_reach_the_last_t
             for (program, user) in [(one, "ada"), (one, "grace"), (other, "ada")] {
                 watchers.add(program, &args, user);
             }
+            watchers.add(one, &args, User::with_claims("ada".into(), &Json::from_compact(r#"{"a":1}"#)));
         }
         let (pause, calm) = (dice.pick(&[4, 100, 200]), dice.pick(&[15, 60, 10_000]));
         for _ in 0..100 {

@@ -179,7 +179,7 @@ fn equal_watches_share_each_run_that_does_not_read_its_user() {
     let (mut world, mut watchers) = (World::default(), Watchers::default());
     world.deploy_plain(&["p"]);
     let args = world.library.steps(at_times_personal());
-    users().chain(users()).for_each(|user| watchers.add("p", &args, &user));
+    users().chain(users()).for_each(|user| watchers.add("p", &args, user));
     watchers.run_until_current(&mut world);
     assert_eq!(runs(&mut world), 20);
     // The users' own runs begin together, before the first can show that one would do.

@@ -44,7 +44,7 @@ pub struct Watchers {
 }
 
 impl Watchers {
-    pub fn add(&mut self, program: &str, args: &Json, user: &str) {
+    pub fn add(&mut self, program: &str, args: &Json, user: impl Into<tidewell_model::User>) {
         let call =
             QueryCall { program: name(program), name: name("ask"), args: args.clone(), user: user.into() };
         let asks_at = Some(0);
