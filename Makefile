@@ -1,4 +1,4 @@
-.PHONY: run demo build dist test lint format node-packages test-packages
+.PHONY: run demo build dist test lint format node-packages python-packages test-packages
 .NOTPARALLEL:
 SHELL := bash
 .SHELLFLAGS := -o pipefail -c
@@ -15,25 +15,38 @@ build:
 	scripts/install-packages build
 	cargo build --release --locked
 
-# Leaves a release archive, and the npm package that is also in it, in dist/.
-dist: build node_modules
+# Leaves a release archive, the npm package that is also in it, and the Python client's wheel in dist/.
+dist: build node_modules target/python
 	scripts/package target/release
+	scripts/package-python
 
 test: test-packages
 	scripts/test
 
-lint: node_modules
+lint: node_modules target/python
 	cargo fmt --all --check
 	npm run --silent check
+	scripts/lint-python
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 
-format: node_modules
+format: node_modules target/python
 	cargo fmt --all
 	npm run --silent format
+	target/python/bin/ruff format python
 
 node_modules: package-lock.json | node-packages
 	npm ci --no-audit --no-fund
 	touch node_modules
+
+# The manual's test installs the client's dependencies from `wheels`, so it needs no network.
+target/python: python/requirements-dev.txt | python-packages
+	python3 -m venv --clear $@ && touch --date @0 $@
+	$@/bin/pip install --quiet --disable-pip-version-check --requirement $<
+	$@/bin/pip download --quiet --disable-pip-version-check --dest $@/wheels --constraint $< aiohttp urllib3
+	touch $@
+
+python-packages:
+	scripts/install-packages python
 
 node-packages:
 	scripts/install-packages node

@@ -34,6 +34,8 @@ class Reader {
   #env: NodeJS.ProcessEnv = {
     ...ENV,
     npm_config_prefer_offline: "true",
+    PIP_NO_INDEX: "true",
+    PIP_FIND_LINKS: join(ROOT, "target/python/wheels"),
     PATH: `${dirname(BINARY)}:${ENV.PATH}`,
   };
   readonly #state = join(scratchFolder(), "state");
@@ -155,6 +157,13 @@ for (const page of [
 ]) {
   test(`${page} works as written`, async (t) => void (await read(t, page)));
 }
+
+test("docs/python.md works as written, with the wheel", async (t) => {
+  const build = ({ folder }: Reader) => run(join(ROOT, "scripts/package-python"), [folder]);
+  const { folder } = await read(t, "docs/python.md", build);
+  const python = join(folder, ".venv/bin/python");
+  await run(join(ROOT, "target/python/bin/mypy"), ["--strict", "--python-executable", python, "."], folder);
+});
 
 test("docs/sign-in.md works as written", async (t) => {
   const provider = await Provider.start(t);

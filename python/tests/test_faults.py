@@ -1,0 +1,103 @@
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+import urllib3
+
+from tidewell import Change, Event, UnavailableError
+
+WRITERS, ROUNDS, BATCH = 6, 40, 25
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
+def test_each_post_counts_once_and_readers_miss_nothing_when_the_leader_fails(cluster, connect, fault):
+    cluster.command("feeds", "add", "all")
+    space = cluster.space()
+    client, total = connect(space), WRITERS * ROUNDS * (2 + BATCH)
+    cursor = list(client.changes("all", follow=False))[-1].next
+
+    def write(writer):
+        results = []
+        for round in range(ROUNDS):
+            if (writer, round) == (0, 5):
+                cluster.signal_leader(space, fault)
+            client.post("sample", "add", {"by": 1})
+            client.post_all(Event("sample", "add", {"by": 1}) for _ in range(BATCH))
+            results.append(client.call("sample", "add", {"by": 1}))
+            client.put(f"rounds/{writer}/{round}", round, if_version=0)
+        return results
+
+    def watch():
+        with closing(client.watch(ids=["count"])) as states:
+            counts = [0]
+            while counts[-1] < total:
+                counts.append(next(states).get("count", 0))
+            return counts
+
+    def follow():
+        with closing(client.changes("all", after=cursor)) as pages:
+            ids = []
+            while len(ids) < WRITERS * ROUNDS:
+                ids += [it.id for it in next(pages).changes if isinstance(it, Change) and it.id != "count"]
+            return ids
+
+    with ThreadPoolExecutor(WRITERS + 2) as threads:
+        watched, followed = threads.submit(watch), threads.submit(follow)
+        results = [it for own in threads.map(write, range(WRITERS)) for it in own]
+    assert len(set(results)) == WRITERS * ROUNDS
+    assert client.call("sample", "add", {"by": 0}) == total
+    assert watched.result() == sorted(watched.result())
+    assert sorted(followed.result()) == [doc.id for doc in client.docs("rounds/")]
+
+
+@pytest.fixture
+def proxy(cluster):
+    """It passes each request on, but gives its `answers` in place of the node's."""
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self):
+            body = self.rfile.read(int(self.headers["content-length"]))
+            real = urllib3.request(
+                "POST", cluster.urls[0] + self.path, body=body, headers=dict(self.headers), timeout=60
+            )
+            status, text = next(server.answers, (real.status, real.data))
+            if status:
+                self.send_response(status)
+                self.end_headers()
+                self.wfile.write(text)
+
+        def log_message(self, *_):
+            pass
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        server.url, server.answers = f"http://127.0.0.1:{server.server_port}", iter([])
+        threading.Thread(target=server.serve_forever).start()
+        yield server
+        server.shutdown()
+
+
+def test_a_lost_answer_is_never_taken_for_a_refusal(cluster, connect, proxy):
+    space = cluster.space()
+    ada, bob = (cluster.user_token(space, user) for user in ("ada", "bob"))
+    add = ("sample", "add", {"by": 1})
+
+    proxy.answers = iter([(None, b""), (502, b"<html>"), (403, b"Forbidden"), (200, b"{}"), (200, b"[]")])
+    assert connect(space, proxy.url, token=ada).call(*add) == 1
+
+    # Under the next user's token, the key would be a new one.
+    expired = (401, b'{"error":{"code":"unauthorized","message":"the token has expired","retryable":true}}')
+    proxy.answers, tokens = iter([(None, b""), expired]), iter([ada])
+    assert connect(space, proxy.url, token=lambda: next(tokens, bob)).call(*add) == 2
+
+    proxy.answers = iter([(None, b""), expired, expired, expired])
+    with pytest.raises(UnavailableError) as unknown:
+        connect(space, proxy.url, token=ada).call(*add)
+    assert connect(space, token=ada).call(*add, key=unknown.value.key) == 3
+
+    proxy.answers = iter(lambda: (None, b""), None)
+    with pytest.raises(UnavailableError) as unknown:
+        connect(space, proxy.url, token=ada, timeout=1).post(*add)
+    assert connect(space, token=ada).call(*add, key=unknown.value.key) == 4

@@ -1,0 +1,242 @@
+"""The client's calls. Both clients run these same coroutines."""
+
+import re
+import time
+from collections.abc import AsyncGenerator, Iterable, Mapping, Sequence
+from contextlib import aclosing
+from dataclasses import replace
+from typing import Any
+from urllib.parse import quote, urlencode
+
+from ._errors import PendingError, UnavailableError, failure
+from ._io import Io
+from ._tokens import Tokens, TokenSource
+from ._transport import Request, Transport, encode
+from ._values import Accepted, Changes, Doc, Event, Snapshot, new_key
+
+NAME = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}")
+# Headers are trimmed, which could make two keys one.
+KEY = re.compile(r"[!-~]+")
+# A wait is cut into slices, so that a silent node is noticed.
+EVENT_WAIT, FEED_WAIT = 1.0, 5.0
+
+
+def _name(text: str) -> str:
+    if not NAME.fullmatch(text):
+        raise ValueError(f"{text!r} is not a name: use letters, digits, '_', '.' and '-'")
+    return text
+
+
+def _key(given: str | None) -> str:
+    if given is not None and not KEY.fullmatch(given):
+        raise ValueError(f"the key {given!r} must be ASCII, without spaces")
+    return given or new_key()
+
+
+def _texts(what: str, texts: Iterable[str]) -> list[str]:
+    if isinstance(texts, str):
+        raise TypeError(f"`{what}` takes a list of strings, and not one string")
+    return list(texts)
+
+
+def _query(**parameters: object) -> str:
+    return urlencode({name: it for name, it in parameters.items() if it is not None}, quote_via=quote)
+
+
+def _outcome(body: Mapping[str, Any], origin: str) -> Any:
+    if body["status"] == "failed":
+        raise failure(body["error"], origin)
+    return body["result"]
+
+
+class Calls:
+    def __init__(
+        self,
+        io: Io,
+        url: str | Sequence[str],
+        space: str | None,
+        token: TokenSource,
+        tenant: int | None,
+        timeout: float,
+    ) -> None:
+        urls = url.split(",") if isinstance(url, str) else url
+        self._transport = Transport(io, urls, Tokens(token))
+        self._space = None if space is None else _name(space)
+        self._tenant = tenant
+        self._timeout = timeout
+
+    async def post(
+        self, program: str, stream: str, payload: Any = None, *, key: str | None = None
+    ) -> Accepted:
+        """Returns once the event is durable."""
+        request = self._posting(program, stream, payload, key)
+        body = await self._write(request, self._deadline())
+        return Accepted(body["id"], body["seq"], str(request.key))
+
+    async def post_all(self, events: Iterable[Event]) -> Sequence[Accepted]:
+        """Accepts up to 1,000 events in this order, all or none. After an error, post the same ones again."""
+        items = [
+            {"program": it.program, "stream": it.stream, "payload": it.payload, "key": _key(it.key)}
+            for it in events
+        ]
+        if not items:
+            return []
+        request = Request("POST", self._path("/events"), "events", encode({"events": items}))
+        answers = (await self._write(request, self._deadline()))["events"]
+        return [Accepted(it["id"], it["seq"], sent["key"]) for it, sent in zip(answers, items, strict=True)]
+
+    async def call(self, program: str, stream: str, payload: Any = None, *, key: str | None = None) -> Any:
+        """Posts an event, and returns its handler's result."""
+        request, deadline = self._posting(program, stream, payload, key), self._deadline()
+        request = replace(request, path=f"{request.path}?wait={EVENT_WAIT}", wait=EVENT_WAIT)
+        body = await self._write(request, deadline)
+        if body["status"] != "accepted":
+            return _outcome(body, body["id"])
+        try:
+            finished = await self._finished(body["id"], deadline)
+        except PendingError:
+            raise
+        except Exception as error:
+            raise PendingError(body["id"]) from error
+        return _outcome(finished, body["id"])
+
+    async def result(self, event_id: str) -> Any:
+        """Waits for an accepted event, and returns its handler's result."""
+        return _outcome(await self._finished(event_id, self._deadline()), event_id)
+
+    async def query(self, program: str, name: str, args: Any = None) -> Any:
+        path = self._path(f"/programs/{_name(program)}/queries/{_name(name)}")
+        return _outcome(await self._read(Request("POST", path, "seq", encode(args))), f"{program}/{name}")
+
+    async def get(self, id: str, default: Any = None) -> Any:
+        """A document, or a derived value such as `@program/name`."""
+        return (await self.read([id])).get(id, default)
+
+    async def read(self, ids: Iterable[str]) -> Snapshot:
+        """Documents from one moment."""
+        request = Request("POST", self._path("/read"), "seq", encode({"ids": _texts("ids", ids)}))
+        return Snapshot(0, {}).after(await self._read(request))
+
+    async def docs(self, prefix: str = "", *, after: str | None = None) -> AsyncGenerator[Doc, None]:
+        """All under a prefix, in byte order of id. Each page is from a moment of its own."""
+        while True:
+            page = await self._read(
+                Request("GET", self._path(f"/docs?{_query(prefix=prefix, after=after)}"), "docs")
+            )
+            for shown in page["docs"]:
+                yield Doc.of(shown)
+            if (after := page["next"]) is None:
+                return
+
+    async def put(self, id: str, value: Any, *, if_version: int | None = None, key: str | None = None) -> int:
+        """Returns the commit's seq, which is the new version. `if_version=0` expects absence."""
+        return await self.commit(
+            set={id: value}, expect={} if if_version is None else {id: if_version}, key=key
+        )
+
+    async def delete(self, id: str, *, if_version: int | None = None, key: str | None = None) -> int:
+        """Returns the commit's seq, also if the document was absent."""
+        return await self.commit(delete=[id], expect={} if if_version is None else {id: if_version}, key=key)
+
+    async def commit(
+        self,
+        *,
+        set: Mapping[str, Any] | None = None,
+        delete: Iterable[str] = (),
+        expect: Mapping[str, int] | None = None,
+        key: str | None = None,
+    ) -> int:
+        """Writes all or nothing, if the documents in `expect` have those versions. Returns the seq."""
+        body = encode(
+            {"expect": dict(expect or {}), "set": dict(set or {}), "delete": _texts("delete", delete)}
+        )
+        request = Request("POST", self._path("/commit"), "seq", body, _key(key))
+        return int((await self._write(request, self._deadline()))["seq"])
+
+    async def watch(
+        self, *, ids: Iterable[str] = (), prefixes: Iterable[str] = ()
+    ) -> AsyncGenerator[Snapshot, None]:
+        """The whole watched state, at once and after changes. It may skip states, but never the last."""
+        targets = {"ids": _texts("ids", ids), "prefixes": _texts("prefixes", prefixes)}
+        async with aclosing(self._states(targets)) as states:
+            async for state in states:
+                yield state
+
+    async def watch_query(self, program: str, name: str, args: Any = None) -> AsyncGenerator[Any, None]:
+        """A query's result, at once and after changes. A failure of the query ends it."""
+        async with aclosing(self._states({"program": program, "query": name, "args": args})) as states:
+            async for state in states:
+                yield state.get(next(iter(state.docs)))
+
+    async def changes(
+        self, feed: str, *, after: str | None = None, part: tuple[int, int] | None = None, follow: bool = True
+    ) -> AsyncGenerator[Changes, None]:
+        """A feed's pages from a cursor, or else from the present state. `part=(1, 4)` reads a quarter."""
+        share, wait = part and f"{part[0]}/{part[1]}", FEED_WAIT if follow else 0
+        while True:
+            path = f"/v1/feeds/{_name(feed)}/changes?{_query(after=after, part=share, wait=int(wait))}"
+            try:
+                page = await self._transport.request(
+                    Request("GET", path, "changes", wait=wait), self._deadline()
+                )
+            except UnavailableError:
+                if follow:
+                    continue
+                raise
+            changes = Changes.of(page)
+            after = changes.next
+            yield changes
+            if not (follow or changes.more):
+                return
+
+    async def close(self) -> None:
+        await self._transport.io.close()
+
+    def _deadline(self) -> float:
+        return time.monotonic() + self._timeout
+
+    def _path(self, rest: str) -> str:
+        if self._space is None:
+            raise TypeError("this client was made without a `space`, so it can only read feeds")
+        return f"/v1/spaces/{self._space}{rest}"
+
+    def _posting(self, program: str, stream: str, payload: Any, key: str | None) -> Request:
+        path = self._path(f"/programs/{_name(program)}/streams/{_name(stream)}")
+        return Request("POST", path, "seq", encode(payload), _key(key))
+
+    async def _read(self, request: Request) -> dict[str, Any]:
+        return await self._transport.request(replace(request, tenant=self._tenant), self._deadline())
+
+    async def _write(self, request: Request, deadline: float) -> dict[str, Any]:
+        try:
+            tenant = await self._own_tenant(deadline)
+        except UnavailableError as error:
+            error.key = request.key
+            raise
+        return await self._transport.request(replace(request, is_write=True, tenant=tenant), deadline)
+
+    async def _own_tenant(self, deadline: float) -> int | None:
+        """A user's token names it. The admin asks once, so that no late write reaches the next tenant."""
+        status = Request("GET", self._path(""), "tenant")
+        if self._tenant is None and (await self._transport.tokens.get()).is_admin:
+            present = (await self._transport.request(status, deadline))["tenant"]
+            self._tenant = present if self._tenant is None else self._tenant
+        return self._tenant
+
+    async def _finished(self, event_id: str, deadline: float) -> dict[str, Any]:
+        path = self._path(f"/events/{quote(event_id, safe='')}?wait={EVENT_WAIT}")
+        while True:
+            body = await self._transport.request(Request("GET", path, "seq", wait=EVENT_WAIT), deadline)
+            if body["status"] != "accepted":
+                return body
+            if time.monotonic() >= deadline:
+                raise PendingError(event_id)
+
+    async def _states(self, subject: Mapping[str, Any]) -> AsyncGenerator[Snapshot, None]:
+        tenant, state = await self._own_tenant(self._deadline()), None
+        async with aclosing(self._transport.watch({"space": self._space, **subject}, tenant)) as updates:
+            async for update in updates:
+                before, state = state, (state or Snapshot(0, {})).after(update)
+                # A new connection begins with a reset, which may bring nothing new.
+                if before is None or not update["reset"] or before.docs != state.docs:
+                    yield state
