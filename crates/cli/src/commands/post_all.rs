@@ -55,6 +55,7 @@ pub fn post_all(
         let reply = client.call(&request).map_err(|error| match error.is::<NoAnswer>() {
             true => error
                 .context(format!("stopped after {done} events; to go on safely, repeat with --key {key}")),
+            false if done == 0 => error.context("no event is accepted"),
             false => {
                 error.context(format!("the events before line {first_line} are accepted, and no others"))
             }

@@ -78,3 +78,13 @@ fn a_full_queue_refuses_a_batch_and_retries_but_no_repeat_or_dismissal() {
     let dismissed = world.ok("a", all(Remedy::Dismiss, "k"));
     assert!(matches!(dismissed, Response::Cleared(Cleared { done: 2, skipped: 0, rest: None, .. })));
 }
+
+#[test]
+fn a_mistyped_name_does_not_become_a_space() {
+    let world = &mut World::with_executors(Mode::Warm, 1);
+    with_two_failures(world);
+    world.ok("b", all(Remedy::Retry, "k"));
+    assert!(world.call("c", batch(Some("k"), &[None])).is_err());
+    world.pass(100);
+    assert_eq!(crate::intake::listed(world), Ok(1));
+}

@@ -31,7 +31,7 @@ fn everything() -> Filter {
     Filter { prefix, after, only_failing, with_usage, by_attention, limit: 2 * SPACES as u32 }
 }
 
-fn listed(world: &mut World) -> Result<usize, Refusal> {
+pub fn listed(world: &mut World) -> Result<usize, Refusal> {
     let (id, hash, filter) = (world.call_id(), SpaceHash::MAX, everything().into());
     world.drive(|shard, context| shard.handle(context, CLIENT, Message::Survey { id, hash, filter }));
     Ok(expect!(Response::Spaces, world.replies.remove(&id.number).unwrap()?).spaces.len())

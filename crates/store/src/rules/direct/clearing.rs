@@ -11,7 +11,7 @@ use crate::format::rows::{FAILURES, FailureRow, FirstAnswer};
 use crate::format::{Span, decode, number_in};
 use crate::part;
 use crate::problem::Result;
-use crate::rules::{Edit, KeyClaim};
+use crate::rules::{Edit, Growth, KeyClaim};
 
 /// A step holds up its lane for a few milliseconds.
 const MOST_READ: usize = 250;
@@ -77,7 +77,7 @@ impl Edit<'_, part::Commits> {
     /// The key keeps a late copy of a first step from later failures. In a full space only a step that has done something uses it.
     pub fn end_clearing(&mut self, claim: Option<KeyClaim>, cleared: Cleared) -> Response {
         let cleared = Cleared { seq: self.header.seq, ..cleared };
-        if cleared.done > 0 || self.quota().check_room().is_ok() {
+        if cleared.done > 0 || self.quota().check_room_for(Growth::New).is_ok() {
             self.needing_no_room().keys().keep_first_answer(claim, FirstAnswer::Cleared(cleared));
         }
         Response::Cleared(cleared)
