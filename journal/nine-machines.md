@@ -133,3 +133,10 @@ An event took 181 µs of the lanes, 55 of Raft, 42 of the clients' thread, 41 of
 ## 5. Hop by hop
 
 See [where the time goes](where-the-time-goes.md).
+
+## 6. The busiest lane, and the planner's patience
+
+See [the busiest lane](where-the-time-goes.md#the-busiest-lane) for the first question. Every answer was right.
+
+The planner now outwaited every short spell, but it was too slow for a lasting one. A host took 50 to 60% of one machine for three minutes. Its first shard left 51 s after it had stalled, and its last after 128 s.
+In seven minutes, 21,000 events were refused. While the documents were loaded, seven stores stalled for their disks, and ten shards changed leaders without an order.

@@ -12,6 +12,37 @@ One machine cannot hold a hundred nodes with a core each, and charges nothing fo
 | 1. With calm placement and one window, do one-core machines hold 150 events a second each? Do they keep every promise through faults, and are they well 30 s after twice that rate? Where does their time go? | A hundred |
 | 2. If so, do ten times as many hold 100,000 a second, and keep every promise through faults under load? | A thousand |
 
+### The hundred
+
+`3ba243d0` with [the probe](where-the-time-goes.md) ran on a hundred one-core machines, with generators on ninety, `--space-rate 50` and `--trial-rate 3`. They settled in 19 s. It is one run each, and times are in ms.
+**They now carry 150 a second each and keep every promise through faults. They miss the limits, and do not recover from an overload. So a thousand were not run.**
+
+| Offered to each, for 40 s | Missed | At `b5438b06` | p50 | p99 | Effect p99 | The node's share of the core | The machine's | Writes to nodes, an event |
+|---|---|---|---|---|---|---|---|---|
+| 50, with cold spaces | 0 | 0.01% | 11 | 96 | 164 | 0.16 | 0.46 | 11.7 |
+| 100 | 0 | 1.7% | 15 | 139 | 234 | 0.21 | 0.57 | 5.6 |
+| 150 | 0 | 9.7% | 20 | 135 | 209 | 0.23 | 0.64 | 3.9 |
+
+These rows lack seven generators' results, which we failed to fetch. Leaders changed about seven times a minute, where they had changed 950 times.
+
+**Where the time goes.** A machine is saturated at a busy share of about 0.72: its host then counts 98%, with its own work for the machine. So 150 a second is nine tenths of what these machines hold.
+An event takes 1,570 µs of the tunnel and its workers, 290 of the generator and 1,510 of the node: 480 on the lane, 310 for Raft, 270 for clients, 210 for the log and 180 for links. The slowest 1% spend 120 of their 184 ms in the node on the lane, which gets what the others leave.
+Ticks of 5, 10 and 20 ms had a p99 of 198, 166 and 126, against 148 as it is, at a p50 of 23, 21, 26 and 20. Nodes led 37 to 249 events a second, by the spaces' popularity.
+The node is under half of the cost, so even a free one would not bring the machine to a third of its capacity, where a p99 of 50 might be had.
+
+**Faults,** at 100 a second for 170 s. The report counts this run as valid: 435 of 1.7 million events missed, and the recorded clients' 42,441 posts broke no promise.
+
+| Fault | Longest wait, s | At `b5438b06` | Three copies again after, s |
+|---|---|---|---|
+| Four kills, and two pauses of 2 s | 2.2 | 4.2 | 15 at most |
+| Two machines are cut off for 20 s | 1.6 | 6.9 | 34 |
+| A machine loses power for 4 s | 1.0 | 7.8 | 16 |
+| The first seed is cut off for good | 1.7 | 6.5 | 30 |
+
+**Overload.** Offered 300 each for 62 s, the machines refused 31%. Half a minute later, back at 150, the median was 34 but 2.8% still missed, and 46 generators gave a post up after two minutes of 429.
+Most machines were well within seconds. Two or three teams were not: about 1,500 refused posts were still being repeated at them, twice a second each, since the generator does not heed `Retry-After`.
+Each of their nodes had 1,400 to 3,000 open files and got a sixth of its core. A refusal costs such a machine nearly as many packets as an event, so they finished only tens of events a second.
+
 ## The curve
 
 | One-core virtual machines | 10 | 100 | 1,000 |

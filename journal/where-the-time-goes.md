@@ -77,6 +77,32 @@ A second series of twelve turns each met worse hosts:
 
 So a busy node now ticks every one and a half round trips in place of four, and a lane that was at work when a tick went gets one of its own. [On one machine](costs-follow-load.md#tried-and-dropped) the latter had shown no gain, since no lane there loses its core for long.
 
+## The busiest lane
+
+The longest of the slow steps is the lane's. The most popular space has a tenth of all events, so its lane needs half of a core, and the slowest 1% of the cluster are mostly that space's.
+In the stretches that we traced, the lane got 28 to 55% of the time in which it wanted to run, for 90 to 130 ms. Lanes waited for a core four fifths as long as they ran, although a third of the cores was idle.
+
+A later run of `de6fabee`, with the new tick and a profile that no longer fitted, switched the threads' scheduling every 2 s, 24 times each. Five generators shared the load.
+The hosts were worse again: they took 14% on average, and half or more of one server for three minutes. The idle bare log's p99 was 14 to 24.
+
+| Setting | p50 | p90 | p99 | The lanes' wait for a core, µs an event |
+|---|---|---|---|---|
+| As it is | 18.2 | 47 | 191 | 228 |
+| No short slices for the threads that a commit passes | 17.6 | 38 | 162 | 189 |
+| Short slices for the lanes too | 17.8 | 41 | 157 | 231 |
+| Lanes at nice -5 | 18.8 | 41 | 213 | 192 |
+| The busiest lane has a core that no other thread of the node uses | 18.4 | 46 | 184 | 227 |
+| Watchers and readers under `SCHED_BATCH` | 19.0 | 42 | 185 | 228 |
+| A tick of 8 | 19.6 | 38 | 220 | 189 |
+
+None is beyond the noise, so none was kept. A core of its own did not even shorten the wait. So the lane mostly waits behind the tunnel, or on a core that its host has withheld, and a node can choose neither.
+Without short slices, a commit would wait at each hop for a lane that runs an endless loop.
+
+We also suspected [turns](hot-document.md): a space that is behind takes one with most waves, and then fills each wave for 25 ms. One node of two cores had four spaces, 8,000 events a second and a real-time process that took 30% of its cores.
+With 25, 6 and 2 ms, three runs each had a p99 of 32 to 40, 42 to 43, and 43 to 52. Larger waves share more derived values, and that outweighs their wait.
+
+**What stands in the way** is thus that one space is one thread's work. On a robbed machine only a move helps it, and the next machine may be robbed next.
+
 ## Where an event's CPU goes
 
 These are µs of a server for each event, from 20 s of samples on all nine. A core that is withheld charges whatever it was running, so they are about a fifth above the kernel's own counts.
