@@ -200,7 +200,7 @@ test("nothing of a deleted tenant stays on screen, even under the pointer, and t
   for (const token of [cluster.token, await tokenFor(space, "operate")]) {
     for (const name of ["Failures", "Usage", "Causes"]) {
       const page = await open(`${address(name.toLowerCase(), space, token)}&event=${id}`);
-      await page.locator("tr, article").filter({ hasText: "former" }).hover();
+      await page.locator("tr, article").filter({ hasText: "former" }).last().hover();
       tabs.push([page, name]);
     }
   }
@@ -209,7 +209,7 @@ test("nothing of a deleted tenant stays on screen, even under the pointer, and t
   for (const [page, name] of tabs) {
     await eventually(
       `${name} to be cleared`,
-      async () => !/former/.test(`${await page.locator(".body").textContent()}`),
+      async () => !/former/.test(`${await page.locator(".body").allTextContents()}`),
     );
   }
   await sees(await open(address("ranking", "")), "Ranking", "leaving tenant 0 deleted");

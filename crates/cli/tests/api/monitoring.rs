@@ -113,3 +113,35 @@ fn writes_show_as_syncs_and_as_files_to_compact() {
         (read("tidewell_compaction_waiting_files") > 0).then_some(())
     });
 }
+
+#[test]
+fn a_slow_event_is_named_later_and_a_restarted_nodes_past_is_missing_and_not_zero() {
+    let space = Space::running_alone("on: { read: (ctx) => ctx.get('slow/doc') }");
+    space.put("slow/doc", 1);
+    space
+        .send("POST /v1/faults", json!({ "kind": "load", "space": "alone", "mode": "delay", "ms": 600 }))
+        .is(200);
+    let id = space.post("read", "null").is(200)["id"].take();
+    let leader = space.get("").is(200)["leader"].take();
+    let trouble =
+        |of: &Value, kind: &str| of["troubles"].as_array()?.iter().find(|it| it["kind"] == kind).cloned();
+    let slow = eventually("the trouble", || trouble(&traffic(&space, 0), "event"));
+    assert_eq!((&slow["event"], &slow["node"]), (&id, &leader));
+    assert!(slow["worst"].as_u64() >= Some(600), "{slow}");
+
+    eventually("two steps", || (traffic(&space, 0)["steps"][1]["nodes"] == 3).then_some(()));
+    let mut cluster = space.into_cluster();
+    cluster.kill("node-3").unwrap();
+    cluster.restart("node-3").unwrap();
+    let space = Space::once_ready(cluster, "alone");
+    let own = eventually("its first step", || {
+        let own = space.get("/v1/cluster/traffic?node=node-3").is(200);
+        trouble(&own, "start").map(|start| (own, start))
+    });
+    assert!(own.1["from"].as_u64() > slow["to"].as_u64() && own.0["nodes"] == 1, "{own:?}");
+    eventually("a gap", || {
+        let steps = traffic(&space, 0)["steps"].take();
+        (steps[0]["nodes"] == 3 && steps.as_array()?.last()?["nodes"] == 2).then_some(())
+    });
+    space.get("/v1/cluster/traffic?node=nobody").fails(404, "not_found");
+}

@@ -90,6 +90,7 @@ impl SimLanes {
                 own_sends: knobs.own_sends,
                 headers_per_tick: knobs.headers_per_tick,
                 trigger_bytes: knobs.trigger_bytes,
+                trace_detail: tidewell_model::trace::Detail::ForExport,
                 space_bytes: port.conditions().space_bytes.unwrap_or(u64::MAX),
                 ..tidewell_store::Config::new(
                     me,

@@ -189,6 +189,7 @@ impl SimStore {
             self.begin(self.disk_time(20 * world.knobs.max_read_delay), Operation::Warmup(snapshot, warmup));
         }
         work.requests.into_iter().for_each(|order| self.attempts.carry_out(order));
+        work.notes.iter().for_each(|notes| world.network().audit.read_notes(notes));
         for (snapshot, jobs) in work.reads {
             let snapshot = Arc::new(snapshot);
             jobs.into_iter().for_each(|job| self.read(snapshot.clone(), job));

@@ -14,6 +14,7 @@ use tidewell_model::message::CallId;
 use tidewell_model::outbox::{OutboxRow, RowPlace};
 use tidewell_model::request::{Request, Response};
 use tidewell_model::subscription::SubscriptionId;
+use tidewell_model::trace::{Fact, Note, Notes};
 use tidewell_model::{BootId, Epoch, Leadership, Message, Name, NodeId, Seq, ShardId};
 use tidewell_node::cores::delegation::Item;
 use tidewell_store::AgeClock;
@@ -52,6 +53,8 @@ pub struct Audit {
     cradles: BTreeMap<Leadership, ShardId>,
     /// By shard and generation: the first term in which it was served.
     first_terms: BTreeMap<(ShardId, u64), u64>,
+    /// The events and attempts whose runs have been noted for traces.
+    runs: BTreeSet<(EventId, u32)>,
     pub hotspot: Option<Hotspot>,
 }
 
@@ -112,6 +115,26 @@ impl Audit {
         }
     }
 
+    /// A note of something that is lost, and done again, would make a trace tell of both.
+    pub fn read_notes(&mut self, notes: &Notes) {
+        for note in Notes::read(&notes.bytes, None) {
+            let Note::Step(step) = note else { continue };
+            match (&step.fact, &step.id) {
+                (Fact::Ran(run), id) if run.attempt > 0 => {
+                    assert!(self.runs.insert((id.clone(), run.attempt)), "a run is noted twice: {step:?}");
+                    if let EventId::Local { space, seq, leadership } = id {
+                        self.vouch(space, *leadership, *seq);
+                    }
+                }
+                (Fact::Sent(_), EventId::Effect { source, target, place }) => {
+                    let key = (source.clone(), target.clone(), place.number);
+                    agree("a send is noted without its commit", &mut self.makers, key, &place.leadership);
+                }
+                _ => {}
+            }
+        }
+    }
+
     pub fn leaderships_in(&self, terms: RangeInclusive<(ShardId, u64)>) -> u64 {
         self.leaderships.keys().filter(|(term, _)| terms.contains(term)).count() as u64
     }
@@ -121,6 +144,7 @@ impl Audit {
         self.seqs.clear();
         self.fed.clear();
         self.makers.clear();
+        self.runs.clear();
         self.first_terms.clear();
     }
 
