@@ -201,7 +201,7 @@ paths:
                         space: { type: string }
                         kind: { type: [string, "null"], enum: [post, send, reply, change, schedule, hook, request, null] }
                         to: { type: [string, "null"], description: "`program/stream`, or a request's method and host" }
-                        status: { type: string, enum: [done, failed, pending, hidden, unknown], description: A request has that of its last attempt }
+                        status: { type: string, enum: [done, failed, pending, hidden, unknown], description: A request that has ended is done if its last attempt got a status below 400 }
                         error: { type: [string, "null"], description: The code }
                         attempt: { type: [integer, "null"], format: int64 }
                         node: { type: [string, "null"] }

@@ -19,7 +19,7 @@ export interface TraceHop {
   kind: "post" | "send" | "reply" | "change" | "schedule" | "hook" | "request" | null;
   /** `program/stream`, or a request's method and host. */
   to: string | null;
-  /** A `hidden` hop is in a space that the token is not for. A request has the status of its last attempt. */
+  /** A `hidden` hop is in a space that the token is not for. A request that has ended is `done` if it got a status below 400. */
   status: "done" | "failed" | "pending" | "hidden" | "unknown";
   error: EventError["code"] | null;
   attempt: number | null;

@@ -23,6 +23,7 @@ use tidewell_model::program::{Code, Manifest};
 use tidewell_model::request::{CodeRef, Request};
 use tidewell_model::routing::Route;
 use tidewell_model::storage::{HashRange, Period, ReadError, Scan, Table, Txn, View};
+use tidewell_model::trace::Detail;
 use tidewell_model::version::Versions;
 use tidewell_model::wave::{DerivedUpdate, Handled, ReadSet, Wave, Write};
 use tidewell_model::{CodeHash, DocId, HashMap, Json, Leadership, Message, Name, NodeId, Now};
@@ -109,6 +110,7 @@ impl Lane {
     fn new() -> Self {
         let (now, range) = (Now { wall: 1_800_000_000_000, ..Now::default() }, HashRange::ALL);
         let config = Config::new(NODE, 24 * 3_600_000, 256 << 20, Keyring::new(b"secret", None));
+        let config = Config { trace_detail: Detail::Steps, ..config };
         let (sink, leadership) = (Sink::default(), Leadership::draw(&[1]));
         let shard =
             Shard::open(config, leadership, &Default::default(), range, &sink, now).expect("it is empty");
@@ -278,6 +280,7 @@ impl Lane {
         (self.now.mono, self.now.wall) = (self.now.mono + ROUND_MS, self.now.wall + ROUND_MS);
         self.hear_from_holder();
         self.run(|shard, context, courier| {
+            context.out.notes.take();
             for action in context.out.held.drain(..) {
                 if let Action::Send(_, Message::Reply { id, result }) = action
                     && id.lane > 0

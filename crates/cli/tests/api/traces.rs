@@ -185,3 +185,31 @@ fn a_large_chain_is_cut_short_and_its_later_parts_can_be_traced() {
     let part = trace(&a, whole["hops"][1]["id"].as_str().unwrap());
     assert_eq!(each(&part["hops"], "status"), json!(vec!["done"; 51]));
 }
+
+#[test]
+fn a_request_is_pending_between_its_attempts_and_so_is_an_event_that_waits() {
+    let server = Server::start(vec!["503 Busy".into()]);
+    let [a, b] = relays(&format!("--allow-faults --allow-host {}", server.address), ["a", "b"]);
+    b.put("slow/doc", 1);
+    b.send(
+        "POST /v1/faults",
+        json!({ "kind": "load", "space": "b", "prefix": "slow/", "mode": "flaky", "ms": 600_000 }),
+    )
+    .is(200);
+    let id = begin(&a, &[], json!([{ "to": "b/p/step", "url": server.url() }, { "read": "slow/doc" }]));
+    let request = eventually("two attempts", || {
+        let hops = hops_once(&a, &id, json!(["done", "pending", "pending"]));
+        hops.as_array()?.iter().find(|it| it["attempts"][1]["status"] == 503).cloned()
+    });
+    a.delete(&format!("requests/{}", request["id"].as_str().unwrap())).is(200);
+    a.delete("/v1/faults").is(200);
+    let hops = eventually("the end", || {
+        let hops = trace(&a, &id)["hops"].as_array().cloned()?;
+        hops.iter().all(|it| it["status"] != "pending").then_some(hops)
+    });
+    let statuses = Vec::from_iter(hops.iter().map(|it| (it["kind"] == "request", it["status"] == "failed")));
+    assert!(
+        statuses.len() == 4 && statuses.iter().all(|(is_request, has_failed)| is_request == has_failed),
+        "{hops:?}"
+    );
+}

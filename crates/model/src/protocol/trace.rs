@@ -61,6 +61,8 @@ pub enum Fact {
     },
     Requested,
     Attempted(Attempt),
+    /// The request gets no further attempt.
+    Settled,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

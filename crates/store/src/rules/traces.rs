@@ -138,10 +138,11 @@ impl<P> Edit<'_, P> {
         cause: &Cause,
         program: &Name,
         request: &HttpRequest,
+        fact: Fact,
     ) {
         if self.notes_steps() {
             let id = EventId::Local { space: self.space().clone(), seq, leadership };
-            let step = self.step_of_request((id, cause), program, request, Fact::Requested);
+            let step = self.step_of_request((id, cause), program, request, fact);
             self.notes.push(&Note::Step(step));
         }
     }

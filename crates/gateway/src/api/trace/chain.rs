@@ -87,7 +87,7 @@ impl Link {
     }
 
     fn is_request(&self) -> bool {
-        self.has(|fact| matches!(fact, Fact::Requested | Fact::Attempted(_)))
+        self.has(|fact| matches!(fact, Fact::Requested | Fact::Attempted(_) | Fact::Settled))
     }
 
     /// `is_shown` picks the steps that the asker may know of.
@@ -134,9 +134,12 @@ impl Link {
                     });
                     (hop.kind, hop.attempt, hop.node) =
                         (Some(Kind::Request), Some(attempt.number), name_of(*node));
-                    (hop.started_at, hop.finished_at) = (hop.started_at.or(Some(step.at)), Some(*at));
-                    hop.status =
-                        if attempt.status.is_some_and(|it| it < 400) { Status::Done } else { Status::Failed };
+                    hop.started_at.get_or_insert(step.at);
+                }
+                Fact::Settled => {
+                    let is_answered = hop.attempts.last().and_then(|it| it.status).is_some_and(|it| it < 400);
+                    hop.status = if is_answered { Status::Done } else { Status::Failed };
+                    (hop.kind, hop.finished_at) = (Some(Kind::Request), Some(*at));
                 }
             }
             hop.to = Some(if hop.kind == Some(Kind::Request) { step.stream.to_string() } else { to });
@@ -183,10 +186,13 @@ impl Chain {
         // Clocks differ, so a send's note is never taken to follow that of the run which it has led to.
         let order = |Noted { at, step, .. }: &Noted| match &step.fact {
             Fact::Posted => (0, 0, *at),
-            Fact::Sent(_) | Fact::Requested => (0, 1, *at),
+            Fact::Sent(_) => (0, 1, *at),
             Fact::Queued { attempt, .. } => (*attempt, 0, *at),
             Fact::Ran(run) => (run.attempt, 1, *at),
-            Fact::SetTimer { .. } | Fact::Attempted(_) => (u32::MAX, 0, *at),
+            // Several may have one millisecond.
+            Fact::SetTimer { .. } | Fact::Requested => (u32::MAX, step.at, 0),
+            Fact::Attempted(_) => (u32::MAX, step.at, 1),
+            Fact::Settled => (u32::MAX, step.at, 2),
         };
         steps.sort_by_key(order);
         for noted in steps {

@@ -12,6 +12,7 @@ use tidewell_model::hook::{Scheme, Signature};
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{HttpRequest, MaybeSecret};
 use tidewell_model::request::Secret;
+use tidewell_model::trace::Fact;
 use tidewell_model::version::SIXTH;
 use tidewell_model::{Cause, ErrorCode, EventError, EventErrorCode, Leadership, Millis, Name, Seq, limits};
 
@@ -64,7 +65,7 @@ impl Edit<'_, part::Requests> {
         cause: Cause,
         attempt: u32,
     ) -> Result<()> {
-        self.note_request((seq, leadership), &cause, &program, &request);
+        self.note_request((seq, leadership), &cause, &program, &request, Fact::Requested);
         if self.setting.version >= SIXTH {
             request.policy.get_or_insert_default();
         }
@@ -97,6 +98,9 @@ impl Edit<'_, part::Requests> {
 
     /// `pending` is `None` if it cannot be read.
     pub(super) fn remove_request(&mut self, key: RequestKey, pending: Option<&PendingRequest>) -> Result<()> {
+        if let Some(it) = pending {
+            self.note_request((key.1, it.leadership), &it.cause, &it.program, &it.request, Fact::Settled);
+        }
         self.secrets().forget_carried(key.1, pending.map(|it| &it.request));
         *self.header.requests_mut() = self.header.cold.http.requests.saturating_sub(1);
         // An answer that has come is taken, or its request would be made again.
