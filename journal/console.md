@@ -17,3 +17,20 @@ The plots show only the node that served the page. Asking the others would need 
 Retry disabled its buttons while its request ran, which looked enough. But the request takes a few milliseconds, the list then moved up, and the second half of a double click ran the next failure. Ignoring a click whose `detail` is above 1 covers what the browser calls a double click, and keeping the list still for 1.5 s covers two quick single ones.
 
 A stopped process keeps its connections open, so nothing failed and the page stayed "Live". A watch's heartbeat alone would take 20 s to miss, and a faster one would cost every watcher. So the console also asks `/healthz` each second while it watches, and gives every request a deadline.
+
+## "It was slow five minutes ago"
+
+With two slow disks and then a starved node, the Cluster view showed two bumps in a sum, with no times, and every node as up. After a restart it showed that node's past as zero.
+
+| Option | |
+|---|---|
+| A line for each node in each plot | Not built. The answer would grow with the fleet, and a line does not say why. One node's plots are a click away instead. |
+| Copying each node's past to another, or to disk | Not built. Each step says how many nodes it is the sum of, and a partial one is shaded and dashed, or left out if it is zero. |
+| **Each node notes its own troubles** | Chosen. Twice a second it reads what it measures anyway, and keeps what passes a threshold. Relays pass on the 40 worst of each kind, so the answer is bounded. |
+
+The same trial now gives "Its disk was slow: a sync took 410 ms" and "its threads waited for a core 92% of the time", each with its node and times.
+Troubles were first dated by their steps' ages, as the sums are. Their times then slid by up to 5 s with each poll, so nodes now date them.
+
+The links to other nodes carry no token. A node's own address may be on loopback or inside a network, and so lead somewhere else from the browser.
+
+A failed query's error goes into its space's log, once in 10 s for each query. That needed no new row, and `operate` may already see both. Spaces are ranked by counts that each leader keeps beside its list of failing ones.

@@ -231,7 +231,7 @@ impl Notes {
             }
         }
         self.bytes.extend_from_slice(&u64::from(tag).to_le_bytes());
-        postcard::to_io(note, &mut self.bytes).expect("notes encode into memory");
+        crate::wire::append(&mut self.bytes, note);
         let length = (self.bytes.len() - start - HEAD_BYTES) as u32;
         self.bytes[start + HEAD_BYTES / 2..][..HEAD_BYTES / 2].copy_from_slice(&length.to_le_bytes());
         self.count += 1;

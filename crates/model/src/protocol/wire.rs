@@ -5,7 +5,7 @@
 
 use bytes::{Buf, Bytes};
 use postcard::Error::{DeserializeBadEncoding, DeserializeBadEnum, DeserializeUnexpectedEnd};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use crate::cluster::ClusterMessage;
 use crate::feed::Feed;
@@ -156,6 +156,36 @@ impl Sealed {
                 whole(&self.body)
             }
         }
+    }
+}
+
+pub fn append(bytes: &mut Vec<u8>, value: &impl Serialize) {
+    postcard::serialize_with_flavor(value, Appending(bytes)).expect("it goes into memory");
+}
+
+/// Most fields are one byte, for which postcard's own outputs call `memcpy`.
+struct Appending<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appending<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match *bytes {
+            [byte] => self.0.push(byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
     }
 }
 

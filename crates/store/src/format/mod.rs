@@ -26,6 +26,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewell_model::version::{SIXTH, Version, Versions};
+pub use tidewell_model::wire::append;
 
 pub use aging::{Aging, period_around, period_of_keys, tables_of};
 pub use header::{
@@ -76,36 +77,6 @@ pub fn encode_into<T: Serialize>(bytes: &mut Vec<u8>, row: &T) {
 /// Begins the row with its cluster's version, by which a cluster that has an earlier one refuses its backup.
 pub fn encode_at<T: Serialize>(version: Version, bytes: &mut Vec<u8>, row: &T) {
     append(bytes, &(version.min(SIXTH), row));
-}
-
-pub fn append(bytes: &mut Vec<u8>, value: &impl Serialize) {
-    postcard::serialize_with_flavor(value, Appending(bytes)).expect("rows encode");
-}
-
-/// Most of a row's fields are one byte, for which postcard's own outputs call `memcpy`.
-struct Appending<'a>(&'a mut Vec<u8>);
-
-impl postcard::ser_flavors::Flavor for Appending<'_> {
-    type Output = ();
-
-    #[inline]
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.0.push(byte);
-        Ok(())
-    }
-
-    #[inline]
-    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        match *bytes {
-            [byte] => self.0.push(byte),
-            _ => self.0.extend_from_slice(bytes),
-        }
-        Ok(())
-    }
-
-    fn finalize(self) -> postcard::Result<()> {
-        Ok(())
-    }
 }
 
 pub fn encoded_size<T: Serialize>(value: &T) -> usize {
