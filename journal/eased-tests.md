@@ -86,6 +86,8 @@ The simulator still plays the operator after a restore, in three cases for which
 | `the_log_stays_bounded_…` | The first test is back beside it, for a store with little disk, which keeps no longer log. |
 | `writers_are_slowed_…` | The first workload is back as a further step. Its rare writes let the copy catch up, so it demands that, and that nobody is slowed. |
 | `new_partners_cost_no_read_…` | Exactly the 16 or 64 partners that pay for the list may cost reads. |
+| `it_can_be_crowded_again_…` | It had come to write 59 files, where 48 crowd the engine. It again writes one more than that. |
+| `a_store_that_returns_after_fifteen_seconds_…` | It allowed 3 repairs to begin, and allows 8. That stays: a lost store's two teammates now each [send four at once](nine-machines.md#2-thirty-minutes-and-a-silence), by design, which took a repair on nine machines from over seven minutes to 135 s. It still demands that each is called off, and that no copy moves. `repairs_take_turns_…` holds each store to those four. |
 | The judge of withheld answers | The seq must have leapt between the request and its reply. A listed failure has no seq, so any later leap still excuses one. |
 
 ## Replaced for time, `merged` and accounts

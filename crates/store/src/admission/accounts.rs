@@ -24,6 +24,8 @@ const OPENING_COST: Micros = 2_000;
 const MOST_SURPRISE: Micros = 500;
 /// The usual rate is a mean over about this much calm time.
 const MEMORY: f32 = 5_000.0;
+/// A surge begins in what still seems calm. So excess raises the usual rate only once this much calm time has followed it.
+const PROBATION: Millis = 250;
 /// How far above its usual rate a space still counts as usual.
 const MARGIN: f32 = 1.5;
 /// A bucket holds this much time, as for a pause, and this much weight more for chance.
@@ -36,8 +38,8 @@ const CALM_CREDIT: f32 = 8.0;
 /// After such a pause, in which this much was to be expected, nothing is usual any more.
 const LONGEST_PAUSE: f32 = 3_000.0;
 const STOPPED: f32 = 20.0;
-/// An excess call's advantage grows by one for each such time since its space's last, up to this.
-const SELDOM: f32 = 1_000.0;
+/// Within about `MEMORY`, so many excess calls may be chance. Fewer have an advantage in proportion, up to this.
+const BY_CHANCE: f32 = 12.0;
 const MOST_ADVANTAGE: f32 = 6.0;
 const MINUTE: f32 = 60_000.0;
 const FORGET_AFTER: Millis = 60_000;
@@ -49,6 +51,8 @@ pub struct Account {
     /// For each minute, by the word of its last leader. It counts from the next call.
     pub inherited: u32,
     credit: f32,
+    /// The weight that is on probation, and since when by the calm clock.
+    untried: Option<(f32, Millis)>,
     /// When it last made a call, by both clocks.
     called_at: (Millis, Millis),
     seen_at: Millis,
@@ -59,21 +63,34 @@ pub struct Account {
     is_measured: bool,
     /// Of an event that no client waits for.
     pub timer_cost: Micros,
-    exceeded_at: Option<Millis>,
+    /// How many excess calls it has lately made, and when the last.
+    exceeded: Option<(f32, Millis)>,
     pub held: Held,
     /// Its place by the queue's clock.
     pub used: Micros,
 }
 
+fn faded(passed: Millis) -> f32 {
+    (-(passed as f32) / MEMORY).exp()
+}
+
 impl Account {
     /// The advantage of an excess call. A space that seldom makes one has probably done so by chance.
     pub fn exceed(&mut self, now: Millis) -> f32 {
-        let since = |last| now.saturating_sub(last) as f32;
-        self.exceeded_at.replace(now).map_or(f32::MAX, |last| 1.0 + since(last) / SELDOM).min(MOST_ADVANTAGE)
+        let count = 1.0 + self.exceeded.map_or(0.0, |(count, at)| count * faded(now.saturating_sub(at)));
+        self.exceeded = Some((count, now));
+        (BY_CHANCE / count).clamp(1.0, MOST_ADVANTAGE)
     }
 
     pub fn is_exceeding(&self, now: Millis) -> bool {
-        self.exceeded_at.is_some_and(|at| now < at + SELDOM as Millis)
+        self.exceeded.is_some_and(|(_, at)| now < at + DEPTH as Millis)
+    }
+
+    /// The rate and the credit that have passed their probation. A space with a backlog gets no credit for chance.
+    fn proven(&self, calm_clock: Millis) -> Option<(f32, f32)> {
+        let (weight, age) = self.untried.map(|(weight, since)| (weight, calm_clock - since))?;
+        let credit = if self.unfinished == 0 { CALM_CREDIT * (age as f32 / DEPTH).min(1.0) } else { 0.0 };
+        (age >= PROBATION).then(|| (weight * faded(age) / MEMORY, credit))
     }
 
     /// What its clients' pending events still need.
@@ -141,7 +158,10 @@ impl Accounts {
     }
 
     pub fn usual_of(&self, space: &Name) -> u32 {
-        let usual = |it: &Account| it.usual * (-((self.calm_clock - it.called_at.1) as f32) / MEMORY).exp();
+        let usual = |it: &Account| {
+            it.usual * faded(self.calm_clock - it.called_at.1)
+                + it.proven(self.calm_clock).map_or(0.0, |it| it.0)
+        };
         self.by_space.get(space).map_or(0, |it| it.inherited.max((MINUTE * usual(it)) as u32))
     }
 
@@ -150,11 +170,16 @@ impl Accounts {
         let clocks = (self.now, self.calm_clock);
         let account = self.of(space);
         let last = std::mem::replace(&mut account.called_at, clocks);
-        let (passed, calm) = (clocks.0.saturating_sub(last.0) as f32, (clocks.1 - last.1) as f32);
-        if passed > LONGEST_PAUSE && passed * account.usual > STOPPED {
-            (account.usual, account.credit) = (0.0, 0.0);
+        let passed = clocks.0.saturating_sub(last.0) as f32;
+        let expected = passed * (account.usual + account.untried.map_or(0.0, |it| it.0 / MEMORY));
+        if passed > LONGEST_PAUSE && expected > STOPPED {
+            (account.usual, account.credit, account.untried) = (0.0, 0.0, None);
         }
-        account.usual *= (-calm / MEMORY).exp();
+        account.usual *= faded(clocks.1 - last.1);
+        if let Some((rate, credit)) = account.proven(clocks.1) {
+            (account.usual, account.credit, account.untried) =
+                (account.usual + rate, account.credit + credit, None);
+        }
         if account.inherited > 0 {
             mark!("a space has brought its usual rate to a new leader");
             account.usual = std::mem::take(&mut account.inherited) as f32 / MINUTE;
@@ -165,19 +190,22 @@ impl Accounts {
         let depth = rate * DEPTH + LEAST_DEPTH;
         account.credit = (account.credit + rate * passed).min(depth);
         let class = if account.credit >= 1.0 { Class::Usual } else { Class::Excess };
-        if is_free {
-            account.credit += CALM_CREDIT * (passed / SELDOM).min(1.0);
-        } else if class == Class::Usual {
+        if !is_free && class == Class::Usual {
             account.credit = (account.credit - weight as f32).max(-depth);
         }
         (Entitlement { class, lead: (LEAD * account.credit / depth) as Millis, used: account.used }, account)
     }
 
-    pub fn on_admitted(&mut self, space: &Name, weight: usize) {
+    pub fn on_admitted(&mut self, space: &Name, weight: usize, class: Class) {
         if self.is_calm {
+            let (calm_clock, account) = (self.calm_clock, self.of(space));
             // One call shows no rate.
-            let usual = &mut self.of(space).usual;
-            *usual += if *usual > 0.0 { weight as f32 / MEMORY } else { f32::EPSILON };
+            let weight = if account.usual > 0.0 || account.untried.is_some() { weight as f32 } else { 1.0 };
+            let (untried, _) = account.untried.get_or_insert((0.0, calm_clock));
+            match class {
+                Class::Usual => account.usual += weight / MEMORY,
+                Class::Excess => *untried += weight,
+            }
         }
     }
 

@@ -5,7 +5,7 @@
 
 use tidewell_model::{HashMap, Millis, Name};
 
-use super::gauge::{Gauge, RELEASE, long_delay};
+use super::gauge::{Gauge, LONG_DELAY, RELEASE, long_delay};
 use super::{Finished, Micros};
 
 const INTERVAL: Millis = 50;
@@ -30,6 +30,8 @@ struct Backlog {
     /// When it last ran out of events.
     emptied_at: Option<Millis>,
     was_refused: bool,
+    /// It is limited because it waited long for its thread in a surge.
+    has_surged: bool,
     least_pending: u64,
     /// Since its waits became long: the events that have finished, and what they took. A cold space's first are no guide.
     finished: u64,
@@ -73,6 +75,7 @@ impl Backlogs {
         backlog.spent += Micros::from(wave.effort.micros);
         let work = of_clients * backlog.spent / backlog.finished;
         let has_grown = pending >= FEWEST.max(backlog.least_pending * 5 / 4);
+        backlog.has_surged = is_hopeless || backlog.has_surged && backlog.gauge.stands(now);
         if is_hopeless || has_grown && work >= MOST_WORK && wave.longest_wait.is_some() {
             backlog.gauge.trip(now);
         }
@@ -95,7 +98,9 @@ impl Backlogs {
             let needs_limit =
                 backlog.was_refused && has_had_work_for(RELEASE / 2) || is_full && has_had_work_for(RELEASE);
             backlog.was_refused = false;
-            backlog.gauge.close(now, wait, pending, needs_limit);
+            // Events that are mostly on their way would fill any limit, and so keep it for good.
+            let is_far = backlog.has_surged && wait >= wave.effort.waited + LONG_DELAY;
+            backlog.gauge.close(now, wait, pending, needs_limit && !is_far);
         }
         if pending == 0 || wait < INTERVAL && !is_full {
             // Only the next wave can renew the limit, and slow events make that late.

@@ -144,6 +144,10 @@ impl Admission {
         self.served * WEIGHT_IN_AN_IMPORT > self.load + 1.0
     }
 
+    pub fn refuses(&self) -> bool {
+        self.surge.is_on(self.now)
+    }
+
     /// The kernel gives each thread that wants a core the same, though this lane's usual work needs more.
     pub fn lacks_a_core(&self) -> bool {
         (self.usual_wait >= HARMED_AFTER || self.window.is_behind()) && self.spare.waits_for_a_core()
@@ -210,7 +214,7 @@ impl Admission {
     }
 
     fn on_admitted(&mut self, call: &Arrival, weight: usize, cost: Micros, class: Class) {
-        self.accounts_for(call).on_admitted(&call.space, weight);
+        self.accounts_for(call).on_admitted(&call.space, weight, class);
         match class {
             Class::Usual => self.window.on_usual_call(cost),
             Class::Excess => self.excess_went_at = self.now,

@@ -39,14 +39,28 @@ struct Spell {
     admitted: [u64; 2],
 }
 
+/// A backlog below this has been shrinking. It falls with each call that goes on.
+#[derive(Clone, Copy, Debug, Default)]
+struct Trend(f32);
+
+impl Trend {
+    fn piles_up(&mut self, backlog: u64, must: bool) -> bool {
+        let (backlog, piles_up) = (backlog as f32, must || backlog as f32 >= self.0);
+        self.0 = self.0.clamp(backlog, backlog * if piles_up { 1.0 } else { MOST_LEAD });
+        piles_up
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct Surge {
     /// By class.
     spells: [Spell; 2],
     refuses_until: [Millis; 2],
     looked_at: Millis,
-    /// A backlog below this has been shrinking. It falls with each call that goes on.
-    bound: f32,
+    /// What was unfinished then, and what has gone on since.
+    accepted: u64,
+    /// Of all unfinished calls, and of the excess that waits. Usual calls that catch up hide no flood.
+    trends: [Trend; 2],
     piles_until: Millis,
     settled_at: Millis,
     settling: Vec<HashRange>,
@@ -56,7 +70,8 @@ pub struct Surge {
 impl Surge {
     /// So many calls are still `waiting`.
     pub fn on_admitted(&mut self, class: Class, waiting: [usize; 2]) {
-        self.bound -= LEAST_SHRINKING;
+        self.accepted += 1;
+        self.trends[..=class as usize].iter_mut().for_each(|it| it.0 -= LEAST_SHRINKING);
         for (spell, waiting) in self.spells.iter_mut().zip(waiting) {
             spell.admitted[class as usize] += 1;
             if waiting == 0 {
@@ -100,9 +115,11 @@ impl Surge {
         let (was_on, backlog) = (self.is_on(now), queue.waiting.iter().sum::<usize>() as u64 + unfinished);
         let overflows = refused.contains(&true) && !was_on;
         let is_new = self.spells.iter().all(|spell| spell.began_at.is_none());
-        let piles_up = backlog as f32 >= self.bound || overflows || is_new;
-        self.bound =
-            self.bound.clamp(backlog as f32, backlog as f32 * if piles_up { 1.0 } else { MOST_LEAD });
+        let [of_all, of_excess] = &mut self.trends;
+        let all_pile_up = of_all.piles_up(backlog, overflows || is_new);
+        let excess = queue.waiting[Class::Excess as usize] as u64;
+        let finished = std::mem::replace(&mut self.accepted, unfinished).saturating_sub(unfinished);
+        let is_a_flood = of_excess.piles_up(excess, is_new) && excess * passed > BURST_WAIT * finished;
         for class in [Class::Usual, Class::Excess] {
             let index = class as usize;
             let (spell, until) = (&mut self.spells[index], &mut self.refuses_until[index]);
@@ -117,7 +134,7 @@ impl Surge {
             }
             // The lane may have been paused.
             let lasted = now - *spell.began_at.get_or_insert(now - wait.min(CALM / 2));
-            if !piles_up || lasted < CALM {
+            if !(all_pile_up || class == Class::Excess && is_a_flood) || lasted < CALM {
                 continue;
             }
             self.piles_until = now + CALM_AGAIN;

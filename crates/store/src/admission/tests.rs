@@ -300,6 +300,35 @@ fn a_fivefold_surge_costs_steady_tenants_no_refusal_however_large_they_are_and_h
     }
 }
 
+/// 900 spaces post by chance on a lane that is never free, and from 8 s on 900 new ones post four times as much.
+fn surge_of_newcomers(load: usize, pace: f32) -> Lane {
+    let (mut lane, mut keys) = (Lane::new(1_800), 0u64..);
+    while lane.now < 30_000 {
+        // A round lasts for three steps.
+        let counts =
+            if lane.now % 30 > 0 { [0, 0] } else { [3 * load, if lane.now < 8_000 { 0 } else { 12 * load }] };
+        lane.admission.close_round();
+        for key in keys.by_ref().take(counts[0] + counts[1]) {
+            let is_new = counts[1] > 0 && key % 5 > 0;
+            lane.post(900 * usize::from(is_new) + popular(key, 900), key);
+        }
+        lane.step(pace);
+    }
+    lane
+}
+
+#[test]
+fn the_first_moments_of_a_surge_do_not_make_it_usual() {
+    let lane = surge_of_newcomers(45, 60.0);
+    assert_eq!(lane.names[901..].iter().map(|space| lane.admission.usual_of(space)).sum::<u32>(), 0);
+}
+
+#[test]
+fn small_tenants_of_a_nearly_full_lane_are_not_refused_for_posting_by_chance() {
+    let refused = [45, 54].map(|load| surge_of_newcomers(load, 60.0).refused[..=900].iter().sum::<usize>());
+    assert_eq!(refused, [0, 0]);
+}
+
 #[test]
 fn what_is_usual_counts_for_less_when_all_tenants_surge() {
     for pace in [100.0, 1.5] {
@@ -658,6 +687,22 @@ fn a_surge_of_clients_that_have_only_so_many_posts_under_way_does_not_become_usu
 }
 
 #[test]
+fn a_surge_whose_clients_run_out_of_posts_is_refused_before_it_is_overdue_although_usual_calls_catch_up() {
+    let (mut lane, mut keys) = (Lane::new(1_800), 0u64..);
+    while lane.now < 16_000 {
+        let room = 15_000usize.saturating_sub(lane.admission.new_work.waiting[Class::Excess as usize]);
+        let flood = if lane.now < 10_000 { 0 } else { room.min(152) };
+        for (first, count) in [(0, 38), (900, flood)] {
+            keys.by_ref().take(count).for_each(|key| lane.post(first + popular(key, 900), key));
+        }
+        // Receiving the flood takes the lane's core.
+        lane.step(52.0 - flood as f32 / if lane.admission.refuses() { 15.0 } else { 6.0 });
+    }
+    assert_eq!(lane.refused[..=900].iter().sum::<usize>(), 0);
+    assert!(lane.seconds.iter().flat_map(|second| &second.waits).all(|&wait| wait < queue::BURST_WAIT));
+}
+
+#[test]
 fn a_crowded_lane_stops_refusing_once_the_load_fits_although_half_of_it_is_not_usual() {
     let (mut lane, mut keys) = (Lane::new(150), 0u64..);
     while lane.now < 25_000 {
@@ -796,13 +841,11 @@ fn refusals_end_a_second_after_a_flood_far_from_its_executor() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: refusals outlast the flood")]
-fn known_issue_refusals_outlast_a_flood_300_ms_from_its_executor() {
+fn refusals_end_a_second_after_a_flood_300_ms_from_its_executor() {
     for spaces in [5, 110] {
         let seconds = Lane { distance: 300, ..Lane::new(spaces) }
             .play(|now| if now < 20_000 { 200 } else { 90 }, |_| 100);
-        assert_eq!(refusals(&seconds[23..]), 0);
-        assert_eq!(refusals(&seconds[21..]), 0, "known issue: refusals outlast the flood");
+        assert_eq!(refusals(&seconds[21..]), 0, "{spaces}");
     }
 }
 
