@@ -10,12 +10,13 @@ type Harm = f64;
 
 /// About what a handover and its way back cost.
 const LEAST: Harm = 150.0;
-/// Waits of 500 ms reach this in 5 s, and waits of 25 ms in 100.
+/// Waits of 50 ms reach this in 50 s, and refusals in two.
 const MOST: Harm = 2_500.0;
 /// A spell must do this many times the harm of the worst that has passed.
 const MARGIN: f64 = 3.0;
 const HALF_LIFE: f64 = 600_000.0;
-/// Each further handover in a spell takes this part of the patience again.
+/// Each further handover in a spell takes this part of the patience again. Beyond the most, the harm is known to last, and
+/// it is this part of the least.
 const FURTHER: f64 = 1.0 / 3.0;
 /// A spell is over once its store has wanted more work for this long.
 const OVER_AFTER: Millis = 3_000;
@@ -81,6 +82,7 @@ impl Patience {
 
     pub fn is_worn_out_by(self, spell: &Spell) -> bool {
         let patience = self.learned.max(LEAST);
-        spell.harm >= spell.relieved_at.map_or(patience, |harm| harm + FURTHER * patience)
+        let further = |harm: Harm| (harm + FURTHER * patience).min(harm.max(MOST) + FURTHER * LEAST);
+        spell.harm >= spell.relieved_at.map_or(patience, further)
     }
 }

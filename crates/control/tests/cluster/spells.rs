@@ -3,6 +3,7 @@
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewell_control::Appetite;
+use tidewell_model::cluster_history::Reason;
 
 use crate::model::{Cluster, Space};
 use crate::placement::{fill, grown_to, led_by, store};
@@ -76,11 +77,25 @@ fn harm_that_lasts_is_relieved_whatever_spells_came_before_and_the_cluster_forge
         spell(&mut cluster, number, 500, 9_000);
     }
     cluster.run(60_000);
-    assert_eq!(spell(&mut cluster, 5, 100, 15_000), 0);
-    spell(&mut cluster, 6, 500, 30_000);
+    cluster.take_orders();
+    spell(&mut cluster, 5, 100, 15_000);
+    // The first five may still be getting their shares back.
+    assert!(cluster.take_orders().keys().all(|&(_, reason)| reason == Reason::Share));
+    spell(&mut cluster, 6, 500, 20_000);
     assert_eq!(led_by(&cluster, store(6).id()), 0);
     cluster.run(3_000_000);
     assert!(spell(&mut cluster, 7, 100, 4_000) > 0);
+}
+
+#[test]
+fn once_harm_has_outlasted_the_longest_patience_the_handovers_follow_each_other_quickly() {
+    let mut cluster = nine();
+    for stolen in [400, 0] {
+        cluster.stolen.insert(store(2).id(), stolen);
+        cluster.run(1_000);
+    }
+    spell(&mut cluster, 4, 50, 65_000);
+    assert_eq!(led_by(&cluster, store(4).id()), 0);
 }
 
 #[test]

@@ -6,7 +6,7 @@
 use tidewell_control::Appetite;
 use tidewell_model::Millis;
 
-use super::vitals::Vitals;
+use super::vitals::{Service, Vitals};
 
 const SLOW: Millis = 25;
 /// A machine counts as robbed while its host has taken this share of its cores' time, over about that long.
@@ -23,8 +23,8 @@ const SLOW_WITHIN_ITS_SHARE: Millis = 100;
 const WAITS_AFTER: Millis = 1_500;
 /// After it has given a shard away, a store must be slow for this long again.
 const STILL_WAITS_AFTER: Millis = 500;
-/// Calls are about to be refused at this wait, and then wait no longer.
-const MOST_STRAIN: Millis = 500;
+/// No call waits longer. Refusals keep the waits short, so they count as this.
+const MOST_STRAIN: Millis = 1_500;
 /// One reading stands for no more, so a single pause does not count.
 const LONGEST_READING: Millis = 250;
 /// A shorter spell does not end a calm.
@@ -56,10 +56,14 @@ impl Health {
         let mut delays = Vec::from_iter(lanes.iter().map(|lane| lane.delay + lane.queue_wait));
         delays.sort_unstable();
         let delay = raft_delay.max(delays.into_iter().rev().nth(lanes.len() / 2).unwrap_or(0));
-        let harms = delay >= self.limit() && lanes.iter().any(|lane| lane.serves);
+        let strain = match lanes.iter().map(|lane| lane.service).max().filter(|_| delay >= self.limit()) {
+            Some(Service::Refuses) => MOST_STRAIN,
+            Some(Service::Serves) => delay.min(MOST_STRAIN),
+            Some(Service::None) | None => 0,
+        };
         let smoothed = |mean: u64, new: Millis| mean * (1_000 - elapsed) / 1_000 + new * elapsed;
         self.mean_delay = smoothed(self.mean_delay, delay);
-        self.strain = smoothed(self.strain, if harms { delay.min(MOST_STRAIN) } else { 0 });
+        self.strain = smoothed(self.strain, strain);
         self.busy = Vitals::mean(lanes, |it| it.busy_permille).into();
         self.slow_for = match delay >= self.limit() {
             true => (self.slow_for + elapsed).min(WAITS_AFTER + HICCUP),
@@ -160,17 +164,16 @@ mod tests {
 
     #[test]
     fn only_long_waits_of_a_node_that_serves_events_are_a_strain() {
-        let strain = |delay, serves| {
+        let strain = |(delay, service)| {
             let mut health = Health::default();
             for now in (100..10_000).step_by(100) {
-                health.observe(now, 0, &[Vitals { delay, serves, ..Vitals::default() }]);
+                health.observe(now, 0, &[Vitals { delay, service, ..Vitals::default() }]);
             }
             health.strain()
         };
-        assert_eq!(
-            [strain(20, true), strain(80, true), strain(3_000, true), strain(80, false)],
-            [0, 79, 499, 0]
-        );
+        use Service::*;
+        let cases = [(20, Refuses), (80, None), (80, Serves), (3_000, Serves), (80, Refuses)];
+        assert_eq!(cases.map(strain), [0, 0, 79, 1_499, 1_499]);
     }
 
     /// How many of eight shards a store keeps that gives one away whenever it asks to, and what it then says.

@@ -23,6 +23,7 @@ use super::arrivals::Arrivals;
 use super::delegation::{News, Report};
 use super::leaders::{Leaders, Load};
 use super::near::{NearLeaders, Tap};
+use super::vitals::Service;
 
 /// So many spaces go through each stage together, so that its code is fetched once for all. See `journal/executor-path.md`.
 const VISITED_TOGETHER: usize = 8;
@@ -347,9 +348,12 @@ impl<R: Runner, S: View + Send + Sync + 'static> Lane<R, S> {
         of_events.max(self.leaders().map_or(0, |mut it| it.admission().longest_wait()))
     }
 
-    /// See [`tidewell_store::Admission::serves`].
-    pub fn serves(&self) -> bool {
-        self.leaders().is_some_and(|mut it| it.admission().serves())
+    pub fn service(&self) -> Service {
+        match self.leaders().map(|mut it| (it.admission().serves(), it.admission().refuses())) {
+            Some((true, true)) => Service::Refuses,
+            Some((true, false)) => Service::Serves,
+            _ => Service::None,
+        }
     }
 
     /// Between rounds, for a test's engine. The next round then starts what is due, however soon it comes.

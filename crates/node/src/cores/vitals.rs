@@ -16,6 +16,15 @@ const STUCK_AFTER: Millis = 3_000;
 /// Probes come several times a second, so a longer gap means that the whole process stood still.
 const PAUSE: Millis = 1_000;
 
+/// What a lane has lately done for events and small calls. See [`tidewell_store::Admission::serves`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Service {
+    #[default]
+    None,
+    Serves,
+    Refuses,
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Vitals {
     /// When the thread last came round.
@@ -27,7 +36,7 @@ pub struct Vitals {
     pub delay: Millis,
     /// See [`super::lane::Lane::queue_wait`].
     pub queue_wait: Millis,
-    pub serves: bool,
+    pub service: Service,
 }
 
 impl Vitals {
@@ -38,14 +47,14 @@ impl Vitals {
         [busy, cpu]: [f32; 2],
         delay: Millis,
         queue_wait: Millis,
-        serves: bool,
+        service: Service,
     ) -> Self {
         let smooth = |old: u16, share: f32, weight: f32| {
             ((1.0 - weight) * f32::from(old) + weight * 1e3 * share.min(1.0)) as u16
         };
         let (busy_permille, cpu_permille) =
             (smooth(self.busy_permille, busy, 0.2), smooth(self.cpu_permille, cpu, 0.4));
-        Self { at, busy_permille, cpu_permille, delay, queue_wait, serves }
+        Self { at, busy_permille, cpu_permille, delay, queue_wait, service }
     }
 
     pub fn mean(threads: &[Self], share: fn(&Self) -> u16) -> u16 {

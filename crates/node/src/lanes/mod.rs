@@ -147,7 +147,7 @@ fn drive(
                 shares,
                 delay.as_millis() as Millis,
                 lane.queue_wait(),
-                lane.serves(),
+                lane.service(),
             );
             (*readings, longest_sleep) = ((vitals, stats), vitals.good_for());
             (measured_since, busy, delay) = (ended, Duration::ZERO, Duration::ZERO);

@@ -252,7 +252,7 @@ impl SimLanes {
                 [busy + cold, cold],
                 self.port.delay() + delay,
                 thread.lane.queue_wait(),
-                thread.lane.serves(),
+                thread.lane.service(),
             );
             let rest = thread.lane.rest(at);
             assert!(rest <= Some(TICK), "no rest holds up a lane's timeouts");
