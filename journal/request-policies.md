@@ -28,18 +28,25 @@ the backup's pending events again anyway. So the count goes back, and only `mayH
 |---|---|
 | Give each request its due time when it is made | Not built. Retries and cancels leave holes, and after an outage all that is overdue goes at once. |
 | A token bucket in a row | Not built. It rests on two machines' clocks, and programs choose the names, so the rows would need sweeping. |
-| The leader's memory, and a new leader takes every limit for used up | Built. Nothing is stored, so there is nothing to restore or split. The price is a pause of 2.5 s after each change of leader, and no rate below one a minute. |
+| The leader's memory, and a new leader takes every limit for used up | Built. Nothing is stored, so there is nothing to restore or split. The price is a pause of 3 s after each change of leader, and no rate below one a minute. |
 
 A count at the moment of the decision would not do. Attempts wait for a commit, so a disk that stalls for five seconds would release fifty at once under a limit of ten.
 So an attempt holds its place in the window from the decision until a second after the node has handed it to a connection.
 Within that bound attempts are spread evenly: with bursts, 20 ms of jitter on the way would show a server twice the limit in one second, and now it shows one more.
 
-For `atOnce`, a leader that steps down breaks its limited attempts off. A frozen machine cannot, and only waiting out the longest attempt, ten minutes, would cover that.
+For `atOnce`, a leader that steps down breaks its limited attempts off. One of the first 400 simulated seeds still had four at once under a limit of three:
+an attempt's start can commit just after its leader has stepped down, and that one then ran with nothing to stop it. It is now dropped.
+A frozen machine cannot break anything off, and only waiting out the longest attempt, ten minutes, would cover that.
 The checker therefore excuses attempts that overlap a freeze.
 
 A split ends its leader's session too, so it costs the same as a failover. Handing attempts on to the halves would need a way to recover news that came between the two sessions.
 
 A confined program's names are its own. Otherwise a customer's program could use up the owner's limit by guessing its name.
+
+With 10,000 requests under 1,000 a second, on three nodes of a shared machine, the mock saw exactly 1,000 in its fullest second, and all took 10.1 to 10.2 s in three runs.
+With the leader killed meanwhile it once counted 1,008, since it came to some requests late. So an attempt now counts for 25 ms longer. The one run since counted 1,000, and took 13.8 s with its failover.
+
+Without options, 10,000 requests to one host took 9.3 and 9.6 s in 0.5.0, and 9.9 and 10.0 s with the record of attempts, in a build that lacked 0.5.0's LTO. Both are bound by 16 attempts for each tick.
 
 ## Sixteen at once
 
@@ -54,3 +61,5 @@ Unlike a cancelled send, a cancelled request has a reply, since its program must
 ## What it does not end
 
 An answer that a crash loses takes its `Retry-After` along. The record now tells the next leader exactly which requests that can concern, but not how long their servers asked for.
+
+A body is now freed once it has been sent, so slow answers no longer hold theirs. Hosts that never read still do, and places count attempts and not bytes.

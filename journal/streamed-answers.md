@@ -33,3 +33,21 @@ A test cuts 24 spellings at every character, and demands the same result as for 
 ## Compression
 
 A stream asks for none. gzip is undone all the same, 32 KiB at a time. Brotli's writer has no bound on what one call gives, so it is refused with its name.
+
+## Figures
+
+Three nodes of two threads on one shared machine, in a release build without LTO, against a mock in Node.js. Each request has a secret unless the row says otherwise.
+
+| | Runs | |
+|---|---|---|
+| 200 streams of one space, 50 tokens a second each, for 10 s | 2 | 20,000 parts, at 0.54 ms of all nodes' CPU each. A part's oldest token is accepted after 97 ms, and 111 at the 99th percentile. |
+| One stream of 20 MB, without a secret | 3 | 0.50 to 0.69 s, in 77 parts |
+| The same with one | 3 | 2.2 to 2.5 s |
+| 200 streams of 2 MB at once, without a secret | 1 | 6.5 s, and the leader grew by 200 MiB. Other spaces' writes took 5 ms, 35 at the 99th percentile, and 419 at most. |
+
+The first row began at 300 ms and half as many parts. We suspected the search for secrets, but that took 0.17 ms for a part. One space's host has one thread for it, and passing that turn from task to task
+took about a millisecond. A turn now goes on with its line's other work for 5 ms.
+
+A large stream is bound by one commit for each 256 KiB, about 7 ms here. With a secret it is bound by the search, at 9 MB a second, which reads each part in up to four layers of escapes and as Base64.
+
+A handler that threw at each part of an endless answer filled a space of 64 MiB with its failures, and the stream then waited. As a confined program it stopped at its account, and the owner went on writing.

@@ -214,7 +214,7 @@ fn each_tick_of_a_schedule_runs_once_and_none_is_lost() {
 
 #[test]
 fn requests_keep_their_policies_and_their_parts_in_order() {
-    let summary = run_all(0..24, tidewell_lab::sim::run_requests);
+    let summary = run_all((0..24).chain([169]), tidewell_lab::sim::run_requests);
     for what in ["attempts under a limit", "parts of answers", "cancelled requests", "requests given up"] {
         assert!(summary.counts[what] > 100, "{summary}");
     }

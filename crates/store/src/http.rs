@@ -24,6 +24,12 @@ pub enum HttpOrder {
     StopTethered(HashRange),
 }
 
+impl HttpOrder {
+    pub fn is_tethered(&self) -> bool {
+        matches!(self, Self::Start(job) if job.ticket.is_tethered())
+    }
+}
+
 impl From<HttpOrder> for Action {
     fn from(order: HttpOrder) -> Self {
         Self::Http(Box::new(order))

@@ -11,7 +11,8 @@ use flate2::{Compression, write::GzEncoder};
 use serde_json::{Value, json};
 use tidewell_lab::local::LocalCluster;
 
-use crate::support::{Space, assert_contains, each, eventually, options};
+use crate::backups::{back_up, run, small};
+use crate::support::{Space, assert_contains, each, eventually, options, stdout};
 
 /// Of long texts it keeps the length and a digest.
 const READER: &str = "on: {
@@ -146,10 +147,12 @@ fn only_a_success_is_streamed_and_one_that_breaks_off_starts_over() {
         answer.head(match path {
             "/refused" => "400 Bad",
             "/br" => "200 OK\r\ncontent-encoding: br",
-            "/corrupt" => "200 OK\r\ncontent-encoding: gzip",
+            "/corrupt" | "/empty" => "200 OK\r\ncontent-encoding: gzip",
             _ => "200 OK",
         })?;
-        write!(answer, "attempt number {number}")?;
+        if path != "/empty" {
+            write!(answer, "attempt number {number}")?;
+        }
         if path == "/never" || number == 0 { Ok(()) } else { answer.end() }
     });
     let ask = |path| reply_to(&space, json!({ "url": format!("{url}/{path}"), "retry": { "attempts": 2 } }));
@@ -165,6 +168,7 @@ fn only_a_success_is_streamed_and_one_that_breaks_off_starts_over() {
         json!([reply["attempts"], reply["mayHaveArrived"], reply["got"]["text"]]),
         json!([2, true, "attempt number 4"])
     );
+    assert_eq!(ask("empty")["status"], 200);
     assert_contains(&ask("br")["error"]["message"], "br, which cannot be streamed");
     assert_contains(&ask("corrupt")["error"]["message"], "cannot be decompressed");
 }
@@ -218,6 +222,30 @@ fn a_stream_starts_over_when_its_leader_dies() {
     assert_eq!(
         json!([reply["status"], reply["got"]["attempt"], reply["got"]["text"]]),
         json!([200, 2, "answer 1"])
+    );
+}
+
+#[test]
+fn a_restored_request_keeps_its_key_its_limit_and_its_count_of_attempts() {
+    let (old, url) = endless(&Arc::default());
+    let limit = json!({ "name": "one", "atOnce": 1 });
+    old.run("ask", json!({ "url": url, "key": "open", "limit": limit, "retry": { "attempts": 1 } }));
+    wait_for_text(&old, "answer 0");
+    old.run(
+        "ask",
+        json!({ "url": url, "key": "waits", "limit": { "name": "one", "atOnce": 1, "perSecond": 0.017 } }),
+    );
+    let backup = back_up(&old);
+    drop(old);
+    let new = Space::once_ready(LocalCluster::start(small("")).unwrap(), "a");
+    stdout(&run(&new, "restore --from", backup.path()));
+    new.wait_for_items("replies", 1);
+    new.run("cancel", json!("waits"));
+    let replies = new.wait_for_items("replies", 2);
+    assert_eq!(each(&each(&replies, "error"), "code"), json!(["undeliverable", "cancelled"]));
+    assert_eq!(
+        [each(&replies, "attempts"), each(&replies, "mayHaveArrived")],
+        [json!([1, 0]), json!([true, true])]
     );
 }
 

@@ -99,6 +99,27 @@ async fn finalizing_first_lists_the_reused_names_whose_addresses_work_before_and
 }
 
 #[tokio::test]
+async fn a_request_has_a_policy_only_once_its_cluster_is_finalized() {
+    let dir = unpack(5);
+    let cluster = start(Some(&dir));
+    let run = |line: &str| {
+        let output =
+            Command::new(BINARY).args(line.split(' ')).arg("--dir").arg(&cluster.dir).output().unwrap();
+        (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+    };
+    let file = dir.path().join("p.ts");
+    let source =
+        "export default { on: { go: (ctx, options) => ctx.request('http://never.invalid/', options) } };";
+    std::fs::write(&file, source).unwrap();
+    assert!(run(&format!("deploy --space asker {}", file.display())).0 && run("post asker/p/go {}").0);
+    let with_key = r#"post asker/p/go {"key":"k"}"#;
+    let (is_done, said) = run(with_key);
+    assert!(!is_done && said.contains("tidewell cluster finalize"), "{said}");
+    assert!(run("cluster finalize --yes").0);
+    until("the executor to know", async || Ok(run(with_key).0)).await.unwrap();
+}
+
+#[tokio::test]
 async fn fences_of_format_3_stop_the_lost_folders_and_not_those_that_started_empty() {
     let dir = unpack("3-fences");
     let options = Options { binary: Some(BINARY.into()), dir: Some(dir.path().into()), ..Options::default() };

@@ -617,6 +617,12 @@ impl<E: Engine> StoreHost<E> {
             match action {
                 Action::Send(to, message) => self.work.messages.push((to, message)),
                 Action::Read(job) => self.reads.push(job),
+                // Nothing would break it off. It has been counted, and the next leader takes it for lost.
+                Action::Http(order)
+                    if order.is_tethered() && !layer.is_some_and(|(it, _)| self.is_on(it.session)) =>
+                {
+                    mark!("an attempt's start commits after its session")
+                }
                 Action::Http(order) => self.work.requests.push(*order),
                 Action::Keep(notes) => self.work.notes.push(notes),
                 Action::ReachEra(group, era) => _ = self.replicas.reach_era(group, era),
@@ -627,6 +633,10 @@ impl<E: Engine> StoreHost<E> {
                 }
             }
         }
+    }
+
+    fn is_on(&self, session: Session) -> bool {
+        self.delegated.get(&session.group).is_some_and(|it| it.session == session && it.ends_at.is_none())
     }
 
     fn abandon(&mut self, held: Held) {

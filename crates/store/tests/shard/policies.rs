@@ -256,7 +256,7 @@ fn a_rate_counts_retries_and_is_used_to_the_full() {
         world.pass(10);
         let times = serve(world, 20_000, 503);
         assert_paced(&times, count, window);
-        assert!(times.len() * 100 >= in_20_s * 99, "{} at {rate}", times.len());
+        assert!(times.len() * 100 >= in_20_s * 97, "{} at {rate}", times.len());
     }
 }
 
@@ -267,7 +267,7 @@ fn attempts_that_leave_late_make_no_room_for_others() {
     let stalled = std::mem::take(&mut world.http);
     assert_eq!(stalled.len(), 10);
     stalled.iter().for_each(|job| tell(world, HttpNews::Left(job.ticket.id())));
-    assert_eq!(serve(world, 1_010, 200).first(), Some(&1_000));
+    assert_eq!(serve(world, 2_000, 200).first(), Some(&1_030));
 }
 
 #[test]
@@ -275,7 +275,7 @@ fn a_new_leader_takes_a_limit_for_used_up_and_sends_all_that_waited() {
     let world = &mut making(vec![with(limit(Some(0.5), Some(1))); 4]);
     assert_eq!(serve(world, 100, 200), [0]);
     world.change_leader();
-    assert_eq!(serve(world, 20_000, 200), [3_500, 5_500, 7_500]);
+    assert_eq!(serve(world, 20_000, 200), [4_000, 6_030, 8_060]);
     assert_nothing_is_left(world);
 }
 

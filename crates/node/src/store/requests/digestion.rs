@@ -1,17 +1,20 @@
 //! The threads that decompress and redact answers. A server can make that take seconds, so nothing else waits for them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewell_model::Name;
 use tidewell_store::Host;
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 
 const THREADS: usize = 4;
 /// So all of them together weigh little more than one other thread.
 const NICENESS: i32 = 5;
+/// For so long a turn goes on with its line's other work, since passing it on takes longer than most parts of a stream.
+const TURN: Duration = Duration::from_millis(5);
 
 /// Small answers have their own, so that they wait for no large one.
 static POOLS: LazyLock<[Runtime; 2]> = LazyLock::new(|| [pool(), pool()]);
@@ -25,9 +28,17 @@ fn pool() -> Runtime {
 /// Of a share of the pool for small answers, or of the other.
 type Owner = (bool, (Option<Name>, Option<Host>));
 
+type Work = Box<dyn FnOnce() + Send>;
+
 /// Shares the threads, so that no space or host has them all.
 #[derive(Default)]
-pub struct Digestion(Mutex<BTreeMap<Owner, Arc<Semaphore>>>);
+pub struct Digestion(Mutex<BTreeMap<Owner, Arc<Line>>>);
+
+struct Line {
+    turns: Arc<Semaphore>,
+    /// Only that of one space's host has any.
+    waiting: Mutex<VecDeque<Work>>,
+}
 
 impl Digestion {
     pub async fn run<T: Send + 'static>(
@@ -40,15 +51,37 @@ impl Digestion {
         let (space, host) = (Some(space.clone()), Some(host));
         let shares = [((space.clone(), host), 1), ((space, None), THREADS / 2), ((None, host), THREADS / 2)];
         let shares = shares.map(|(owner, share)| ((is_small, owner), share));
-        // An attempt may be broken off at any wait. Its work then keeps its turns until it ends.
-        let (_tidy, mut turns) = (Tidy(self, &shares), Vec::new());
-        for (owner, share) in &shares {
-            let line =
-                self.0.lock().entry(owner.clone()).or_insert_with(|| Semaphore::new(*share).into()).clone();
-            turns.push(line.acquire_owned().await);
+        // An attempt may be broken off at any wait. Work that has begun keeps its turns until it ends.
+        let _tidy = Tidy(self, &shares);
+        let lines = shares.each_ref().map(|(owner, share)| {
+            let new = || Line { turns: Semaphore::new(*share).into(), waiting: Mutex::default() }.into();
+            self.0.lock().entry(owner.clone()).or_insert_with(new).clone()
+        });
+        let (sender, mut done) = oneshot::channel();
+        lines[0]
+            .waiting
+            .lock()
+            .push_back(Box::new(|| _ = (!sender.is_closed()).then(|| sender.send(work()))));
+        loop {
+            let turn = |at: usize| lines[at].turns.clone().acquire_owned();
+            let turns = async { [turn(0).await, turn(1).await, turn(2).await] };
+            let held = tokio::select! {
+                biased;
+                done = &mut done => return done.expect("the work does not panic"),
+                turns = turns => (turns, lines.clone()),
+            };
+            let take_turn = move || {
+                let (began, next) = (Instant::now(), || held.1[0].waiting.lock().pop_front());
+                while let Some(work) = next() {
+                    work();
+                    if began.elapsed() >= TURN {
+                        break;
+                    }
+                }
+                drop(held);
+            };
+            POOLS[usize::from(is_small)].spawn_blocking(take_turn).await.expect("the work does not panic");
         }
-        let done = POOLS[usize::from(is_small)].spawn_blocking(move || (work(), drop(turns))).await;
-        done.expect("the work does not panic").0
     }
 }
 

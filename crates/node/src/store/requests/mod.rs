@@ -124,7 +124,7 @@ impl Requester {
         });
     }
 
-    async fn answer(&self, job: HttpJob, reins: &Reins) -> HttpAnswer {
+    async fn answer(&self, mut job: HttpJob, reins: &Reins) -> HttpAnswer {
         let Some(place) = self.place_for(&job.ticket).await else {
             return HttpAnswer::new(job.ticket, HttpResult::Unsent);
         };
@@ -135,7 +135,7 @@ impl Requester {
                 true => HttpResult::Failed("the attempt was broken off, since its space's leader changed".into()),
                 false => HttpResult::Unsent,
             }),
-            received = self.attempt(&job, &mut large, reins) => received,
+            received = self.attempt(&mut job, &mut large, reins) => received,
         };
         let (space, host, ticket) = (job.ticket.space.clone(), job.ticket.host, job.ticket);
         let is_costly = ticket.has_secrets() || received.as_ref().is_ok_and(Received::is_coded);
@@ -202,7 +202,7 @@ impl Requester {
 
     async fn attempt(
         &self,
-        job: &HttpJob,
+        job: &mut HttpJob,
         large: &mut LargeClaim,
         reins: &Reins,
     ) -> Result<Received, HttpResult> {
@@ -210,6 +210,8 @@ impl Requester {
             Some(fakes) => stand_in::wrapped(fakes, job).map_err(refusal)?,
             None => self.address(job)?,
         };
+        // So it is freed once it has been sent, which may be minutes before the answer ends.
+        job.body = None;
         let may_share = !request.headers().get_all(AUTHORIZATION).iter().any(authenticates_connection);
         loop {
             let (mut connection, is_new) = match self.idle.take(&route) {

@@ -31,6 +31,7 @@ const QUICKLY_REDACTED_BYTES: usize = 8 << 10;
 struct Reader<'a> {
     body: &'a mut Incoming,
     is_framed: bool,
+    is_empty: bool,
     unread: Bytes,
     gzip: Option<MultiGzDecoder<Vec<u8>>>,
     decoder: Decoder,
@@ -43,10 +44,15 @@ impl Reader<'_> {
         if self.unread.is_empty() {
             let chunk = patience.wait_for(responses::next_chunk(self.body, self.is_framed)).await;
             let Some(chunk) = chunk.flatten().map_err(HttpBody::CutOff)? else {
-                self.gzip.as_mut().map_or(Ok(()), MultiGzDecoder::try_finish).map_err(corrupt)?;
+                self.gzip
+                    .as_mut()
+                    .filter(|_| !self.is_empty)
+                    .map_or(Ok(()), MultiGzDecoder::try_finish)
+                    .map_err(corrupt)?;
                 decode(&mut self.decoder, &[], text, true);
                 return Err(HttpBody::Streamed);
             };
+            self.is_empty &= chunk.is_empty();
             self.unread = chunk;
         }
         let Some(gzip) = &mut self.gzip else {
@@ -85,7 +91,14 @@ impl Requester {
             Err(fault) => return HttpBody::Unusable(fault),
         };
         let decoder = responses::charset(response.headers()).new_decoder();
-        let mut reader = Reader { body: response.body_mut(), is_framed, unread: Bytes::new(), gzip, decoder };
+        let mut reader = Reader {
+            body: response.body_mut(),
+            is_framed,
+            is_empty: true,
+            unread: Bytes::new(),
+            gzip,
+            decoder,
+        };
         let (mut redactor, mut shown, mut due, mut permit) = (None, String::new(), Instant::now(), None);
         loop {
             let (text, mut end) = self.gather(&mut reader, shown.len(), due, &mut permit, patience).await;

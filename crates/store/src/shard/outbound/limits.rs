@@ -13,8 +13,11 @@ use tidewell_model::{Millis, Name, Seq, mark};
 use crate::format::rows::RequestKey;
 use crate::{Due, LimitName};
 
-/// By so long after a new leader has begun, the former has noticed, and broken its attempts off.
-const FORMER_LEADER_STOPS: Millis = 1_500;
+/// By so long after a new leader has begun, the former has noticed, and broken its attempts off. It steps down 1.8 s after
+/// it last heard from a quorum.
+const FORMER_LEADER_STOPS: Millis = 2_000;
+/// An attempt counts as leaving this much later, since its way to the server may take longer than a later one's.
+const JITTER: Millis = 25;
 /// Attempts are spread evenly, but for those that a late look finds overdue by up to this.
 const CATCH_UP_MICROS: u64 = 50_000;
 
@@ -22,7 +25,7 @@ type Id = (Name, LimitName);
 
 #[derive(Debug)]
 pub struct Limits {
-    /// When this leader began, unless there can have been no other.
+    /// When this leader began. `None` if the time is a test's, where there is no other leader.
     took_over_at: Option<Millis>,
     gates: BTreeMap<Id, Gate>,
     /// When each may let a request through, or be forgotten.
@@ -78,10 +81,10 @@ impl Gate {
         Some(due)
     }
 
-    fn note_leaving(&mut self, key: RequestKey, now: Millis) {
+    fn note_leaving(&mut self, key: RequestKey, now: Millis, jitter: Millis) {
         if self.unsent.remove(&key) {
             while self.left_at.pop_front_if(|at| *at + self.longest_window <= now).is_some() {}
-            self.left_at.push_back(now);
+            self.left_at.push_back(now + jitter);
         }
     }
 }
@@ -134,16 +137,23 @@ impl Limits {
         }
     }
 
+    /// A test's time has none.
+    fn jitter(&self) -> Millis {
+        self.took_over_at.map_or(0, |_| JITTER)
+    }
+
     pub fn on_left(&mut self, space: &Name, due: &Due, now: Millis) {
-        self.change_gate_of(space, due, |gate| gate.note_leaving(due.key, now));
+        let jitter = self.jitter();
+        self.change_gate_of(space, due, |gate| gate.note_leaving(due.key, now, jitter));
     }
 
     /// `ended_at` is `None` if no attempt was made, and the request has used up nothing.
     pub fn release(&mut self, space: &Name, due: &Due, ended_at: Option<Millis>) {
+        let jitter = self.jitter();
         self.change_gate_of(space, due, |gate| {
             gate.passed -= 1;
             if let Some(now) = ended_at {
-                return gate.note_leaving(due.key, now);
+                return gate.note_leaving(due.key, now, jitter);
             }
             gate.unsent.remove(&due.key);
             let spacing = due.limit.as_deref().map_or(0, |(_, limit)| spacing_micros(limit));
