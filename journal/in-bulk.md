@@ -29,7 +29,7 @@ A batch passes the bounds on backlog and room where its first event would, as a 
 
 A retry changes rows before it finds that it must refuse, so each failure is an edit of its own. The step's counts are stored under its key afterwards.
 A first step uses its key even if it finds nothing, or a late copy of it would dismiss later failures. Only a full space skips that.
-If a leader dies with just the first part of a step committed, the repeat counts too few.
+At first the log could be cut between those edits. A leader that died with half a step committed then left no key, so the repeat counted too few, and retried again what had failed again. A step is now one entry.
 
 ## What was measured
 

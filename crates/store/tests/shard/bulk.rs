@@ -80,6 +80,30 @@ fn a_full_queue_refuses_a_batch_and_retries_but_no_repeat_or_dismissal() {
 }
 
 #[test]
+fn a_step_that_its_leader_does_not_outlive_counts_and_retries_each_failure_once() {
+    let world = &mut World::new(Mode::Warm);
+    with_two_failures(world);
+    world.disk.cuts = Some(Vec::new());
+    world.ok("a", all(Remedy::Retry, "k"));
+    let cuts = world.disk.cuts.take().unwrap();
+    for tables in cuts.into_iter().chain([world.disk.tables.clone()]) {
+        let world = &mut World::new(Mode::Warm);
+        world.disk.tables = tables;
+        world.reopen();
+        let fail_again = |world: &mut World| {
+            let pending = world.pending("a").len();
+            (0..pending)
+                .for_each(|_| _ = world.handle_next("a", failed(EventErrorCode::HandlerThrew), vec![]));
+            pending
+        };
+        let before_the_repeat = fail_again(world);
+        let answer = world.ok("a", all(Remedy::Retry, "k"));
+        assert_eq!(before_the_repeat + fail_again(world), 2);
+        assert!(matches!(answer, Response::Cleared(Cleared { done: 2, skipped: 0, rest: None, .. })));
+    }
+}
+
+#[test]
 fn a_mistyped_name_does_not_become_a_space() {
     let world = &mut World::with_executors(Mode::Warm, 1);
     with_two_failures(world);

@@ -33,23 +33,27 @@ impl Shard {
                 ClearingStep::Answered(answer) => return answer.map(Some).map_err(Problem::Refused),
                 ClearingStep::New { claim, failures, rest } => (claim, failures, rest),
             };
-        let mut cleared = Cleared::default();
-        for (number, id) in failures {
-            let clear = |id| {
-                self.edit(call.context, call.space, |edit| edit.commits().clear_failure(&id, step.remedy))
-            };
-            match id.map(clear) {
-                Some(Ok(())) => cleared.done += 1,
-                Some(Err(problem)) if !is_lasting(&problem) && cleared.done == 0 => return Err(problem),
-                Some(Err(problem)) if !is_lasting(&problem) => {
-                    rest.after = number - 1;
-                    break;
+        // A next leader that had some of the work without the key would do that again.
+        self.in_one_entry(|shard| {
+            let mut cleared = Cleared::default();
+            for (number, id) in failures {
+                let clear = |id| {
+                    shard
+                        .edit(call.context, call.space, |edit| edit.commits().clear_failure(&id, step.remedy))
+                };
+                match id.map(clear) {
+                    Some(Ok(())) => cleared.done += 1,
+                    Some(Err(problem)) if !is_lasting(&problem) && cleared.done == 0 => return Err(problem),
+                    Some(Err(problem)) if !is_lasting(&problem) => {
+                        rest.after = number - 1;
+                        break;
+                    }
+                    _ => cleared.skipped += 1,
                 }
-                _ => cleared.skipped += 1,
             }
-        }
-        mark!("failures are cleared in bulk");
-        cleared.rest = (rest.after < rest.through).then_some(rest);
-        self.run(call, |edit| Ok(edit.commits().end_clearing(claim, cleared)))
+            mark!("failures are cleared in bulk");
+            cleared.rest = (rest.after < rest.through).then_some(rest);
+            shard.run(call, |edit| Ok(edit.commits().end_clearing(claim, cleared)))
+        })
     }
 }

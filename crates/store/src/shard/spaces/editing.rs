@@ -50,6 +50,14 @@ impl Shard {
         self.run_rule(context, space, |edit| edit.header.check_is_open(space).and_then(|()| rule(edit)))
     }
 
+    /// Edits that succeed or fail alone, but commit together with the one before them. They must write little.
+    pub(in crate::shard) fn in_one_entry<T>(&mut self, edits: impl FnOnce(&mut Self) -> T) -> T {
+        self.spaces.open.are_tied = true;
+        let value = edits(self);
+        self.spaces.open.are_tied = false;
+        value
+    }
+
     fn run_rule<T>(
         &mut self,
         context: &mut Context<'_>,
@@ -186,7 +194,7 @@ impl Shard {
             context.admission.on_lease_change(space);
         }
 
-        if open.edits.is_empty() {
+        if open.edits.is_empty() && !open.are_tied {
             context.txn.allow_cut();
         }
         writes.apply(context.txn);

@@ -63,6 +63,8 @@ impl OpenEdit {
 pub struct OpenEdits {
     pub edits: Vec<OpenEdit>,
     bytes: usize,
+    /// See [`Shard::in_one_entry`].
+    pub are_tied: bool,
     /// It keeps its memory.
     row: Vec<u8>,
 }
@@ -109,7 +111,7 @@ impl Shard {
         if !self.has_open_edits() {
             return;
         }
-        let OpenEdits { edits, bytes, row } = &mut self.spaces.open;
+        let OpenEdits { edits, bytes, row, .. } = &mut self.spaces.open;
         let mut cached = 0;
         for open in edits.iter_mut() {
             let (space, resident) = (&open.space, &mut self.spaces.residents[open.place]);
