@@ -115,3 +115,15 @@ With 750 ms, a35585d0 answered all 128 posts in about 3 s. At 5371aa9b, 60 of 72
 |---|---|---|
 | `the_room_for_compactions_is_enough_if_…` | Deleted, with the levels that it spoke of | `the_room_for_compactions_covers_each_job_…` holds every job of a compressed rewrite to the claim before it, and to the claim at a start. **It failed:** a job wrote 2.16 MB on a claim of 1.09. A stack whose largest run was one file found no place to be cut, and was merged whole, while the claim reckoned with a split. It is now cut by another run. A merge could also write a thousandth more than it read, so its claim has a sixteenth to spare. |
 | `fill_three_quarters` | Any claim above zero after a restart, for a third of the disk | At least the largest file. A third of the disk was the size of a leveled compaction, and is what stacks were built to end. The test above has the exact bound. |
+
+## Changed for one window, and for requests' options
+
+A reader who had written none of them compared each with its original. None was changed to hide a failure.
+
+| Test | Verdict |
+|---|---|
+| `a_time_passes_only_…` | **Weaker behind, as the mechanism is.** A stamp that is 500 to 900 ms early had to be dropped on a fast link, and now passes. The promise of a second holds, and the new edge is pinned to 50 ms on each side. Ahead it is stricter, through `an_entry_is_stored_no_sooner_…`. |
+| `a_leader_whose_way_out_…` | It had stopped writing while the link's delay was within the window, since those writes now rightly commit. That also left out a leader that has writes under way as its link passes the bound. The first workload is back, and passes. Only releases of the first 1.2 s are not counted. |
+| `an_outvoted_clock_is_followed_…` | As strict. It has the same seven errors and exact stamps, and the one that changed is nearer to the right time. |
+| `a_link_that_is_known_to_be_slow_…`, replaced by two | Stricter about speed: the first write, and one after a quiet spell, must take one round trip at three delays. **Weaker about leeway**: a leader that was 600 ms behind had to be refused once its link was fast again, which is the loss in the first row. The successor refuses 950 ms. |
+| `a_request_is_resent_…` | It had become weaker twice: it no longer compared the method, the timeout, the grant or the ticket, and no longer ran at version 5, which a cluster has until it is finalized. It again compares the whole job, but for the attempt's number and its trace, at both versions, and passes. Its neighbours run only at version 6. |

@@ -119,17 +119,18 @@ fn a_way_back_that_stays_slow_hides_no_suspend_of_a_second() {
 fn a_leader_whose_way_out_is_too_slow_for_a_witness_makes_way_for_one_that_commits() {
     let mut cluster = Cluster::new(1, 3, 1, usual);
     cluster.claim = Some(Claim::new(0, false));
-    let (before, mut under_way, until) = (cluster.history.released, Vec::new(), cluster.now + 10_000);
+    let (mut before, mut under_way, until) = (cluster.history.released, Vec::new(), cluster.now + 10_000);
     while cluster.history.released == before {
         assert!(cluster.now < until, "nothing has been released");
         cluster.parked = Some(Vec::new());
-        // It slows too gradually for an election.
-        let delay = (cluster.now + 10_000 - until + 600).min(1_300);
-        if delay > 900 {
-            (0..3).for_each(|node| _ = cluster.begin(node, 0, true));
-        }
+        (0..3).for_each(|node| _ = cluster.begin(node, 0, true));
         cluster.run(STEP_MS);
         let (now, sent) = (cluster.now, cluster.parked.take().unwrap());
+        // It slows too gradually for an election. What left in the first 300 ms is still within the window.
+        let delay = (now + 10_000 - until + 600).min(1_300);
+        if now + 10_000 - until <= 300 + 900 + 2 * STEP_MS {
+            before = cluster.history.released;
+        }
         under_way.extend(sent.into_iter().map(|it| (now + if it.0 == 0 { delay } else { 0 }, it)));
         deliver(&mut cluster, under_way.extract_if(.., |it| it.0 <= now).map(|it| it.1).collect());
     }

@@ -3,6 +3,7 @@ use tidewell_model::event::EventId;
 use tidewell_model::outbox::{Effect, HttpRequest, MaybeSecret};
 use tidewell_model::request::{Request, Response, Secret};
 use tidewell_model::storage::Table;
+use tidewell_model::version::{SIXTH, Version};
 use tidewell_store::{HttpAnswer, HttpBody, HttpJob, HttpResult};
 
 use crate::damage::spoil;
@@ -33,8 +34,12 @@ pub fn set_secret(world: &mut World) {
 }
 
 pub fn requesting(count: usize) -> World {
+    requesting_at(SIXTH, count)
+}
+
+fn requesting_at(version: Version, count: usize) -> World {
     let mut world = World::new(Mode::Warm);
-    world.drive(|shard, context| shard.raise_version(context, tidewell_model::version::SIXTH));
+    world.drive(|shard, context| shard.raise_version(context, version));
     world.install("a");
     set_secret(&mut world);
     world.emit("a", vec![request(); count]);
@@ -50,13 +55,22 @@ pub fn answer(world: &mut World, job: HttpJob, status: u16) {
 
 #[test]
 fn a_request_is_resent_by_a_new_leader_under_one_key_and_answered_once() {
-    let world = &mut requesting(1);
+    [SIXTH - 1, SIXTH].into_iter().for_each(|version| is_resent(&mut requesting_at(version, 1), version));
+}
+
+fn is_resent(world: &mut World, version: Version) {
     assert_eq!(world.release("a"), Response::Released);
     world.pass(1_000);
     world.reopen();
     world.pass(10);
     let [first, second] = std::mem::take(&mut world.http).try_into().unwrap();
-    assert_eq!((&first.url, &first.headers, &first.body), (&second.url, &second.headers, &second.body));
+    assert_eq!((first.ticket.attempt, second.ticket.attempt), (1, if version < SIXTH { 1 } else { 2 }));
+    let mut renumbered = second;
+    let number = std::mem::replace(&mut renumbered.ticket.attempt, 1);
+    let step = std::mem::replace(&mut renumbered.step, first.step.clone());
+    assert_eq!(first, renumbered);
+    (renumbered.ticket.attempt, renumbered.step) = (number, step);
+    let second = renumbered;
     assert_eq!((first.headers[0].0.as_str(), first.headers[1].1.0.as_str()), ("idempotency-key", "hunter2"));
     assert!(!format!("{first:?}").contains("hunter2"));
     answer(world, first, 404);
