@@ -34,12 +34,17 @@ fn client_of(cluster: &LocalCluster) -> Result<Client> {
 
 fn under_load(stores: usize, test: impl AsyncFnOnce(&mut LocalCluster, &Trial) -> Result<()>) {
     with_cluster(stores, async |cluster| {
-        let trial = Trial::start(client_of(cluster)?, LOAD, Recorder::in_memory()).await?;
+        let mut trial = Trial::start(client_of(cluster)?, LOAD, Recorder::in_memory()).await?;
+        trial.add_consumers(std::time::Duration::from_secs(3_600)).await?;
         make_headway(&trial).await?;
         test(cluster, &trial).await?;
         make_headway(&trial).await?;
         let verdict = check(&trial.finish().await?).into_result()?;
         ensure!(["runs", "effects", "commits"].iter().all(|what| verdict.checked.contains_key(what)));
+        ensure!(
+            verdict.checked.keys().all(|what| !what.starts_with("resets")),
+            "a consumer was reset: {verdict}"
+        );
         Ok(())
     });
 }

@@ -87,6 +87,7 @@ pub struct Gateway {
     watches: Arc<live::Watches>,
     departure: Departure,
     trace_turns: api::TraceTurns,
+    page_turns: api::PageTurns,
 }
 
 impl Gateway {
@@ -105,6 +106,7 @@ impl Gateway {
             watches,
             departure: Departure::default(),
             trace_turns: Default::default(),
+            page_turns: Default::default(),
             backend,
         })
     }

@@ -132,6 +132,11 @@ fn store(out: &mut DescriptorEncoder, readings: &StoreReadings) -> fmt::Result {
         ("leaderless_copies", "Copies that know no leader", readings.leaderless),
         ("damaged_copies", "Copies in which a read has failed", readings.damaged),
         ("stored_bytes", "Estimated size of this node's copies", readings.stored_bytes),
+        (
+            "change_log_bytes",
+            "What the shards that it leads keep for change feeds",
+            readings.change_log_bytes,
+        ),
         ("led_shards", "Shards that this node leads", readings.shards.len() as u64),
         ("delay_milliseconds", "How long work waits in this node's queues", readings.delay),
         (

@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::num::NonZeroUsize;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,6 +14,7 @@ use tidewell_model::change_feed::records::{Kind, Record, Subject};
 use tidewell_model::change_feed::{ChangeFeed, Cursor, Page, Portion, Reading, Start};
 use tidewell_model::request::Response;
 use tidewell_model::{ApiError, ErrorCode, Millis, Name};
+use tokio::sync::Semaphore;
 
 use super::change_feeds::{digest, no_such_feed};
 use super::events::parse_wait;
@@ -21,8 +23,10 @@ use crate::Gateway;
 use crate::auth::Claims;
 use crate::calls::{Calls, wrong_response};
 use crate::http::{JSON, Upload, bad_request, parse_param, query_params, reply_of};
+use crate::turns::wait_for_turn;
 
 const PAGE_WEIGHT: usize = 4 << 20;
+const PAGES_AT_ONCE: usize = 8;
 /// A heavier page is rendered off the threads that serve connections.
 const LIGHT_PAGE: usize = 256 << 10;
 /// After this, a page that is not full asks no further shard.
@@ -31,6 +35,15 @@ const LONGEST_READING: Millis = 1_000;
 const PAUSE_PER_SHARD: Millis = 5;
 const SHORTEST_PAUSE: Millis = 25;
 const LONGEST_PAUSE: Millis = 300;
+
+/// A page is charged to the node's memory only once it is made, so only a few are made at a time.
+pub struct PageTurns(Arc<Semaphore>);
+
+impl Default for PageTurns {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(PAGES_AT_ONCE)))
+    }
+}
 
 /// What a request asks of its page.
 struct Wish {
@@ -118,6 +131,8 @@ async fn read_on(
             tokio::time::sleep(Duration::from_millis(pause.min(left))).await;
             pause = LONGEST_PAUSE.min(pause + pause / 4);
         }
+        let _turn =
+            wait_for_turn(&gateway.page_turns.0, "the node is making too many pages of feeds").await?;
         let Page::Records { records, weight, next } = read(gateway, &feed, &cursor, full).await? else {
             return begin_again(gateway, name, cursor.portion).await;
         };

@@ -58,6 +58,7 @@ use crate::http::{
     Credentials, Head, JSON, LEADER, Reply, Source, Upload, bad_request, decode, error_reply, is_preflight,
     json_reply, open_error_reply, query_params, reply_of,
 };
+pub use changes::PageTurns;
 use route::{Route, SpaceRoute};
 use scope::Scope;
 pub use scope::issued;

@@ -139,7 +139,8 @@ fn rolling_forward_back_and_forward_again_and_finalizing_break_no_promise() {
     operate(0, async |operator| {
         let (mut mock, load) = (Mock::bind().await?, Load { seed: 1, spaces: 4, rate: 75 });
         let users = Users::of(&operator.cluster)?;
-        let trial = mock.start_trial(operator.client.apart(), users, load, Recorder::in_memory()).await?;
+        let mut trial = mock.start_trial(operator.client.apart(), users, load, Recorder::in_memory()).await?;
+        trial.add_consumers(std::time::Duration::from_secs(3_600)).await?;
         let make_headway = async || {
             let goal = trial.clients.answers() + ANSWERS_BETWEEN;
             until("clients to be answered", async || Ok(trial.clients.answers() >= goal)).await

@@ -419,6 +419,7 @@ impl<E: Engine> StoreHost<E> {
             leaderless: groups.iter().filter(|it| is_leaderless(it)).count() as u64,
             damaged: count(|group| group.damaged),
             backup_age: self.backed_up_at.map(|at| self.millis().saturating_sub_signed(at)),
+            change_log_bytes: self.delegated.keys().map(|&shard| self.change_logs.bytes(shard)).sum(),
             stored_bytes: groups.iter().map(|group| group.size_bytes).sum(),
         }
     }

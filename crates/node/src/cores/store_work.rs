@@ -86,6 +86,8 @@ pub struct StoreReadings {
     pub leaderless: u64,
     pub damaged: u64,
     pub stored_bytes: u64,
+    /// Of the shards that it leads.
+    pub change_log_bytes: u64,
     /// Of the latest backup that it has heard of.
     pub backup_age: Option<Millis>,
 }

@@ -54,6 +54,11 @@ pub fn is_of_a_period(key: &[u8]) -> bool {
     key.first() == Some(&PERIOD_TABLE)
 }
 
+pub fn is_of_a_change_log(key: &[u8]) -> bool {
+    let period = key.strip_prefix(&[PERIOD_TABLE]).and_then(<[u8]>::first_chunk);
+    period.is_some_and(|name: &[u8; 4]| Period(name.map(|byte| !byte)).is_of_a_change_log())
+}
+
 /// The start of a stored key that names its section. Each period's table is one.
 pub fn section_of(key: &[u8]) -> &[u8] {
     &key[..key.len().min(if is_of_a_period(key) { 1 + size_of::<Period>() } else { 1 })]

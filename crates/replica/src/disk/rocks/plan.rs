@@ -8,7 +8,7 @@ use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::files::{File, Files, Stack, bytes_of};
-use super::keys::{is_of_a_period, section_of};
+use super::keys::{is_of_a_change_log, is_of_a_period, section_of};
 use crate::disk::tuning::{BATCH_FILES, LAST_LEVEL, Limits};
 
 /// Where a batch arrives. It is emptied for the next.
@@ -114,7 +114,7 @@ impl Planner<'_> {
         self.files
             .stacks
             .iter()
-            .filter(|it| is_of_a_period(&it.first) && it.newer_bytes() > 0)
+            .filter(|it| is_of_a_period(&it.first) && !is_of_a_change_log(&it.first) && it.newer_bytes() > 0)
             .find(has_ended)
     }
 
