@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use tidewell_lab::local::LocalCluster;
 
 use crate::backups::{back_up, new_space, run, small};
-use crate::support::{COUNTER, Space, assert_contains, eventually, options, source, stderr, stdout};
+use crate::support::{COUNTER, Space, assert_contains, eventually, options, stderr, stdout};
 
 type Docs = BTreeMap<String, Value>;
 
@@ -242,27 +242,6 @@ fn a_cursor_of_another_cluster_or_of_a_former_feed_resets_everything() {
     add_feed(&new, "");
     eventually("the reset", || in_short(&consumer.catch_up()).contains(&"reset".into()).then_some(()));
     consumer.assert_has(&[&new]);
-}
-
-#[test]
-fn a_feed_that_is_there_before_a_whole_restore_gives_its_spaces_and_none_of_the_clusters_own() {
-    let old = new_space();
-    let project = tempfile::tempdir().unwrap();
-    std::fs::write(project.path().join("p.ts"), source(COUNTER)).unwrap();
-    let file = json!({ "space": "team", "programs": { "p": { "source": "p.ts" } } });
-    std::fs::write(project.path().join("tidewell.json"), file.to_string()).unwrap();
-    stdout(&old.command(&["deploy", "--prefix", "te"]).current_dir(project.path()).output().unwrap());
-    old.run("add", 1);
-    let backup = back_up(&old);
-
-    let new = new_space();
-    add_feed(&new, "");
-    let mut consumer = Consumer::of(&new, "");
-    consumer.catch_up();
-    stdout(&run(&new, "restore --from", backup.path()));
-    let mut told = in_short(&consumer.catch_up());
-    told.retain(|it| it != "reset");
-    assert_eq!(told, ["team reset", "team count:1"]);
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod backlogs;
 mod backups;
 mod bulk;
 mod carrying;
+mod change_log;
 mod damage;
 mod deletion;
 mod documents;

@@ -35,6 +35,8 @@ pub struct Disk {
     pub reads: Cell<usize>,
     pub scans: Cell<usize>,
     pub writes: usize,
+    /// For the change log.
+    pub annexes: Vec<Vec<u8>>,
 }
 
 pub fn holds(key: &[u8], part: &[u8]) -> bool {
@@ -69,6 +71,10 @@ impl View for Disk {
 }
 
 impl Txn for Disk {
+    fn annex(&mut self, records: &[u8]) {
+        self.annexes.push(records.to_vec());
+    }
+
     fn allow_cut(&mut self) {
         self.cuts.iter_mut().for_each(|cuts| cuts.push(self.tables.clone()));
     }

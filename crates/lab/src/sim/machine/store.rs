@@ -131,7 +131,7 @@ impl SimStore {
                 self.host.replicas().engine_flushed();
             }
             Operation::Read(snapshot, job) => {
-                let hash = job.space.space_hash();
+                let hash = job.hash();
                 let mut served = tidewell_store::serve(*job, &*snapshot, self.port.now());
                 if let Message::Reply { result: Ok(Response::Loaded(reply)), .. } = &mut served.message
                     && self.port.world.knobs.stints_loads

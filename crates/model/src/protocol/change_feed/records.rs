@@ -14,7 +14,7 @@ const DOC_WEIGHT: usize = 96;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kind {
-    /// All documents that one commit wrote.
+    /// All documents that one commit wrote. One that only makes the seq leap has none.
     Commit,
     /// The space's documents are gone.
     Reset,

@@ -4,6 +4,7 @@ use tidewell_model::Name;
 use tidewell_model::change_feed::records::{Doc, Kind, Subject, Writer};
 use tidewell_model::change_feed::{ChangeFeed, Terms, covers};
 use tidewell_model::compressor::Compressor;
+use tidewell_model::era::SPACE_LEAP;
 use tidewell_model::settings::Settings;
 use tidewell_model::storage::Txn;
 use tidewell_model::{Seq, Text};
@@ -64,6 +65,9 @@ impl Recorder {
             Writer::new(&mut self.records, subject(Kind::Reset, after.seq)).finish();
         } else if before.cold.life.restoring.is_some() && after.cold.life.restoring.is_none() {
             Writer::new(&mut self.records, subject(Kind::Restored, after.seq)).finish();
+        } else if after.seq.saturating_sub(before.seq) >= SPACE_LEAP && self.records.is_empty() {
+            // State is given with its seq. Were this leap lost with no row, the next could be shorter, and that seq would fall.
+            Writer::new(&mut self.records, subject(Kind::Commit, after.seq)).finish();
         }
         let bytes = self.records.len();
         if bytes > 0 {

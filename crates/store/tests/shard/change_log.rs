@@ -1,0 +1,98 @@
+//! The change log, as its scribe writes it and a consumer reads it.
+
+use std::sync::Arc;
+
+use tidewell_model::backup::{PutBack, RestoreStep};
+use tidewell_model::change_feed::records::{Kind, Record};
+use tidewell_model::change_feed::{Ask, ChangeFeed, Stride, Track};
+use tidewell_model::era::Era;
+use tidewell_model::message::ReadJob;
+use tidewell_model::request::{Request, Response};
+use tidewell_model::settings::Settings;
+use tidewell_model::storage::HashRange;
+use tidewell_model::version::SIXTH;
+use tidewell_model::{Message, NodeId};
+use tidewell_store::{Scribe, serve};
+
+use crate::world::*;
+
+/// With a feed of the spaces that start with `t-`.
+fn world() -> World {
+    let (mut world, mut settings) = (World::new(Mode::Warm), Settings::default());
+    settings.set("all", Some(&ChangeFeed { id: 1, prefix: "t-".into(), keep: 60_000 }));
+    let settings = Arc::new(settings.at_revision(1));
+    world.drive(|shard, context| {
+        shard.raise_version(context, SIXTH);
+        shard.take_settings(context, &settings);
+    });
+    world
+}
+
+/// One stride, which ends with its first row or document. `None` if the track is astray.
+fn stride(world: &mut World, track: &mut Track) -> Option<Vec<String>> {
+    let (mut scribe, _) = Scribe::open(&world.disk, HashRange::ALL, leadership(world.route.term), 0);
+    scribe.hear(world.shard.change_log_terms());
+    std::mem::take(&mut world.disk.annexes).iter().for_each(|it| scribe.append(&mut world.disk, it, 0));
+    let ask = Box::new(Ask { prefix: "t-".into(), track: track.clone(), weight: 1 });
+    let request = Request::Changes(ask, Some((HashRange::ALL, Era::of(world.route.generation))));
+    let job = ReadJob::on_this_copy(NodeId(9), world.call_id(), None, request);
+    let Message::Reply { result: Ok(Response::Changes(stride)), .. } =
+        serve(job, &world.disk, world.now).message
+    else {
+        panic!("the read has failed");
+    };
+    let Stride::Taken { records, mut tracks, .. } = *stride else { return None };
+    *track = tracks.remove(0).0;
+    let describe = |record: Record<'_>| {
+        let ids = Vec::from_iter(record.docs().map(|doc| doc.unwrap().id));
+        (record.subject.kind == Kind::Reset || !ids.is_empty())
+            .then(|| format!("{:?} {ids:?}", record.subject.kind))
+    };
+    Some(Record::all_in(&records).filter_map(|record| describe(record.unwrap())).collect())
+}
+
+/// The first records that ten strides give, up to `most`.
+fn strides(world: &mut World, track: &mut Track, most: usize) -> String {
+    let records = (0..10).flat_map(|_| stride(world, track).unwrap());
+    Vec::from_iter(records.take(most)).join(", ").replace('"', "")
+}
+
+#[test]
+fn a_space_that_no_feed_covers_adds_nothing() {
+    let world = &mut world();
+    world.put("other", "a", "1");
+    assert!(world.disk.annexes.is_empty());
+    world.put("t-1", "a", "1");
+    assert_eq!(world.disk.annexes.len(), 1);
+}
+
+#[test]
+fn a_consumer_that_has_been_shown_a_seq_which_was_rolled_back_begins_again() {
+    let (world, track) = (&mut world(), &mut Track::unread(HashRange::ALL, None, false));
+    world.install("t-1");
+    ["a", "b"].into_iter().for_each(|id| _ = world.put("t-1", id, "1"));
+    stride(world, &mut track.clone());
+    let (snapshot, start) = (world.disk.clone(), Era::after(world.route.term).start());
+    (world.route.term, world.route.generation) = (start, start);
+    world.change_leader();
+    // Its seq leaps, and no document changes.
+    world.post("t-1");
+    assert_eq!(strides(world, track, 1), "State [a]");
+    world.disk = snapshot;
+    world.change_leader();
+    assert_eq!(stride(world, track), None);
+}
+
+#[test]
+fn a_space_that_is_restored_while_its_state_is_being_read_comes_again_once_it_is_open() {
+    let (world, track) = (&mut world(), &mut Track::unread(HashRange::ALL, None, false));
+    ["a", "b", "c"].into_iter().for_each(|id| _ = world.put("t-1", id, "1"));
+    assert_eq!(strides(world, track, 1), "State [a]");
+    let step = |world: &mut World, step| world.ok("t-1", Request::Restore(7, RestoreStep::PutBack(step)));
+    step(world, PutBack::Close);
+    let documents = vec![("b".parse().unwrap(), tidewell_model::Json::NULL)];
+    step(world, PutBack::Documents { after: None, documents, is_last: true });
+    assert_eq!(strides(world, track, 10), "");
+    step(world, PutBack::Open);
+    assert_eq!(strides(world, track, 10), "Reset [], State [b]");
+}
