@@ -1292,6 +1292,7 @@ paths:
     post:
       operationId: release
       summary: Put programs in force for the spaces under a prefix; a repeat makes no second release
+      parameters: [$ref: "#/components/parameters/key"]
       requestBody:
         required: true
         content:
@@ -1309,13 +1310,14 @@ paths:
     delete:
       operationId: endReleases
       summary: Put no release in force under a prefix; its spaces keep their programs
-      parameters: [$ref: "#/components/parameters/spacePrefix"]
+      parameters: [$ref: "#/components/parameters/spacePrefix", $ref: "#/components/parameters/key"]
       responses: { "200": { $ref: "#/components/responses/Object" }, default: { $ref: "#/components/responses/Error" } }
 
   /v1/releases/rollback:
     post:
       operationId: rollBack
       summary: Put one of a prefix's last 100 releases in force for all its spaces
+      parameters: [$ref: "#/components/parameters/key"]
       requestBody:
         required: true
         content:
@@ -1331,7 +1333,7 @@ paths:
       responses: { "200": { $ref: "#/components/responses/Released" }, default: { $ref: "#/components/responses/Error" } }
 
   /v1/secrets/{name}:
-    parameters: [$ref: "#/components/parameters/name", $ref: "#/components/parameters/spacePrefix"]
+    parameters: [$ref: "#/components/parameters/name", $ref: "#/components/parameters/spacePrefix", $ref: "#/components/parameters/key"]
     put:
       operationId: putPrefixSecret
       summary: Store a secret for every space under a prefix that has none of this name

@@ -258,15 +258,15 @@ export class Admin {
   release(
     prefix: string,
     programs: Record<string, ReleasedProgram>,
-    options: CallOptions & { percent?: number } = {},
+    options: WriteOptions & { percent?: number } = {},
   ): Promise<InForce & { prefix: string }> {
     const body = stringify({ prefix, programs, percent: options.percent });
-    return this.#request({ path: "/v1/releases", body, gives: "release" }, options);
+    return this.#write({ path: "/v1/releases", body, gives: "release" }, options);
   }
 
   /** Puts one of the prefix's last 100 releases in force for all its spaces. */
-  rollback(prefix: string, to: number, options: CallOptions = {}): Promise<InForce & { prefix: string }> {
-    return this.#request(
+  rollback(prefix: string, to: number, options: WriteOptions = {}): Promise<InForce & { prefix: string }> {
+    return this.#write(
       { path: "/v1/releases/rollback", body: stringify({ prefix, to }), gives: "release" },
       options,
     );
@@ -311,8 +311,8 @@ export class Admin {
   }
 
   /** The spaces keep their programs, and new ones get none. */
-  async endReleases(prefix: string, options: CallOptions = {}): Promise<void> {
-    await this.#request({ method: "DELETE", path: `/v1/releases${under(prefix)}`, gives: "prefix" }, options);
+  async endReleases(prefix: string, options: WriteOptions = {}): Promise<void> {
+    await this.#write({ method: "DELETE", path: `/v1/releases${under(prefix)}`, gives: "prefix" }, options);
   }
 
   /** For every space under the prefix that has no secret of this name. */
@@ -320,15 +320,15 @@ export class Admin {
     prefix: string,
     name: string,
     value: string,
-    options: CallOptions = {},
+    options: WriteOptions = {},
   ): Promise<void> {
     const path = `/v1/secrets/${checkedName(name)}${under(prefix)}`;
-    await this.#request({ method: "PUT", path, body: stringify(value), gives: "prefix" }, options);
+    await this.#write({ method: "PUT", path, body: stringify(value), gives: "prefix" }, options);
   }
 
-  async deletePrefixSecret(prefix: string, name: string, options: CallOptions = {}): Promise<void> {
+  async deletePrefixSecret(prefix: string, name: string, options: WriteOptions = {}): Promise<void> {
     const path = `/v1/secrets/${checkedName(name)}${under(prefix)}`;
-    await this.#request({ method: "DELETE", path, gives: "prefix" }, options);
+    await this.#write({ method: "DELETE", path, gives: "prefix" }, options);
   }
 
   async program(

@@ -10,7 +10,7 @@ use tidewell_model::UnixMs;
 use ureq::http::Method;
 
 use super::connection::Connection;
-use crate::client::{Client, Request, encode};
+use crate::client::{Client, Request, encode, fresh_key};
 use crate::output;
 use crate::project::{Batch, Bodies, Program};
 
@@ -81,7 +81,7 @@ pub struct Preview {
 }
 
 fn status_request(method: Method, prefix: &str) -> Request {
-    Request::new(method, format!("/v1/releases?prefix={}", encode(prefix))).repeatable()
+    Request::new(method, format!("/v1/releases?prefix={}", encode(prefix)))
 }
 
 fn print_refusals(refusals: &[Refused], verb: &str) {
@@ -94,7 +94,8 @@ impl Releases {
     pub fn run(self) -> Result<()> {
         let client = self.connection.open()?;
         let request = match &self.prefix {
-            Some(prefix) => status_request(if self.end { Method::DELETE } else { Method::GET }, prefix),
+            Some(prefix) if self.end => status_request(Method::DELETE, prefix).key(fresh_key()),
+            Some(prefix) => status_request(Method::GET, prefix),
             None => Request::new(Method::GET, "/v1/prefixes"),
         };
         let reply = client.call(&request)?;
@@ -231,7 +232,7 @@ impl Rollout<'_> {
 
     fn ask(&self, client: &Client, path: &str, after: Option<&str>, what: impl Serialize) -> Result<String> {
         let body = serde_json::to_vec(&Wish { prefix: self.prefix, dry_run: self.dry_run, after, what })?;
-        Ok(client.call(&Request::new(Method::POST, path).body(body).repeatable())?.text)
+        Ok(client.call(&Request::new(Method::POST, path).body(body).key(fresh_key()))?.text)
     }
 
     fn carry_out(&self, client: &Client, mut ask: impl FnMut(Option<&str>) -> Result<String>) -> Result<()> {

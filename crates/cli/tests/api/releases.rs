@@ -127,6 +127,17 @@ fn the_commands_try_a_release_on_a_few_spaces_widen_it_count_its_failures_and_ta
 }
 
 #[test]
+fn a_late_copy_of_a_release_does_not_undo_its_rollback() {
+    let home = Space::new();
+    release(&home, project(1));
+    let wish = json!({ "prefix": prefix_of(&home), "programs": project(2) }).to_string();
+    let send = || home.send_with("POST /v1/releases", &[("idempotency-key", "once")], &wish).is(200);
+    let first = send();
+    roll_back(&home, 1);
+    assert_eq!((send(), version(&tenant(&home, "new"))), (first, 1));
+}
+
+#[test]
 fn a_refused_program_changes_no_space_with_or_without_a_prefix() {
     let shell = Shell::new();
     let (under, other) = (tenant(&shell.space, 0), Space::new());

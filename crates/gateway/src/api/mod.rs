@@ -320,14 +320,14 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Head<'_>, body: &mut
         Route::RestoreSettings => Box::pin(backups::restore_settings(gateway, &*admit()?, body)).await,
         Route::Prefixes => Box::pin(releases::prefixes(gateway, &*admit()?)).await,
         Route::Releases => Box::pin(releases::list(gateway, &*admit()?, query)).await,
-        Route::Release => Box::pin(releases::deploy(gateway, &*admit()?, body)).await,
-        Route::RollBack => Box::pin(releases::roll_back(gateway, &*admit()?, body)).await,
-        Route::EndReleases => Box::pin(releases::end(gateway, &*admit()?, query)).await,
+        Route::Release => Box::pin(releases::deploy(gateway, &*admit()?, &head.headers, body)).await,
+        Route::RollBack => Box::pin(releases::roll_back(gateway, &*admit()?, &head.headers, body)).await,
+        Route::EndReleases => Box::pin(releases::end(gateway, &*admit()?, &head.headers, query)).await,
         Route::PutPrefixSecret(name) => {
-            Box::pin(releases::put_secret(gateway, &*admit()?, name, query, body)).await
+            Box::pin(releases::put_secret(gateway, &*admit()?, &head.headers, name, query, body)).await
         }
         Route::DeletePrefixSecret(name) => {
-            Box::pin(releases::delete_secret(gateway, &*admit()?, name, query)).await
+            Box::pin(releases::delete_secret(gateway, &*admit()?, &head.headers, name, query)).await
         }
         Route::UploadPart(hash) => Box::pin(uploads::add(gateway, &*admit()?, hash, query, body)).await,
         Route::InjectFault => Box::pin(faults::inject(gateway, &*admit()?, body)).await,

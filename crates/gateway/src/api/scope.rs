@@ -73,11 +73,15 @@ impl Scope<'_> {
     }
 
     pub fn idempotency_key(&self) -> Result<Option<Text>, ApiError> {
-        match self.headers.key.get()? {
-            Some(key) if key.is_empty() || key.len() > limits::KEY_BYTES => {
-                Err(bad_request(format!("an Idempotency-Key must be 1 to {} bytes long", limits::KEY_BYTES)))
-            }
-            key => Ok(key.map(Text::from)),
+        idempotency_key(self.headers)
+    }
+}
+
+pub fn idempotency_key(headers: &Headers<'_>) -> Result<Option<Text>, ApiError> {
+    match headers.key.get()? {
+        Some(key) if key.is_empty() || key.len() > limits::KEY_BYTES => {
+            Err(bad_request(format!("an Idempotency-Key must be 1 to {} bytes long", limits::KEY_BYTES)))
         }
+        key => Ok(key.map(Text::from)),
     }
 }

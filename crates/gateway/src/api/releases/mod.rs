@@ -9,7 +9,7 @@ mod progress;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use serde_json::value::RawValue;
 use tidewell_model::bounds::{Bounds, Can, Limits};
@@ -25,11 +25,12 @@ pub use self::preview::show_stranded;
 pub use self::progress::{list, prefixes};
 use super::programs::{check_accept_from, parse_config};
 use super::project::{self, Sourced};
+use super::scope::idempotency_key;
 use super::{Answer, name, ok, secrets, settings};
 use crate::Gateway;
 use crate::auth::Claims;
 use crate::calls::wrong_response;
-use crate::http::{Pairs, Upload, bad_request, parse_object, present, query_params};
+use crate::http::{Headers, Pairs, Upload, bad_request, parse_object, present, query_params};
 
 const SMALL_BODY_BYTES: usize = 2_048;
 
@@ -129,13 +130,23 @@ fn prefix_in(query: &str) -> Result<Text, ApiError> {
     )
 }
 
-pub async fn deploy(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) -> Answer {
+pub async fn deploy(
+    gateway: &Gateway,
+    claims: &Claims,
+    headers: &Headers<'_>,
+    body: &mut Upload<'_>,
+) -> Answer {
     claims.require_admin()?;
     let text = body.read("the release", project::BODY_BYTES).await?;
     let NewRelease { prefix, programs, percent, dry_run, after } = parse_object(&text)?;
     let (prefix, share) = (parse_prefix(&prefix)?, percent.map_or(Ok(Share::ALL), Share::of_percent)?);
     let settings = settings::current(gateway).await?;
     let rollout = settings.get::<Rollout>(&prefix).unwrap_or_default();
+    let digest = digest_of(headers, ("release", &text[..]))?;
+    if rollout.first_answer(digest).is_some() {
+        // The first copy may not have got as far as telling the shards.
+        return answer_in_force(&prefix, change(gateway, (&prefix, digest), |_| 0).await?, share);
+    }
     let compiled = match project::compile_all(gateway, None, programs).await? {
         Ok(compiled) => compiled,
         Err(refusal) => return Ok(refusal),
@@ -184,7 +195,7 @@ pub async fn deploy(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) -
             }
         }
     };
-    put_in_force(gateway, gateway.calls.outwait(CODE_WAS_SWEPT, add).await?, share).await
+    put_in_force(gateway, digest, gateway.calls.outwait(CODE_WAS_SWEPT, add).await?, share).await
 }
 
 /// `None` unless all spaces have been looked at.
@@ -198,24 +209,66 @@ async fn numbers_in_use(
     Ok((tally.unread == 0).then(|| tally.releases.into_keys().chain(in_force).collect()))
 }
 
-async fn put_in_force(gateway: &Gateway, release: Arc<Release>, share: Share) -> Answer {
-    change(gateway, &release.prefix, |rollout| rollout.begin(release.clone(), share)).await?;
-    Ok(ok(
-        &json!({ "prefix": release.prefix, "release": release.number, "percent": progress::percent(share.percent()) }),
-    ))
+/// Of the request's idempotency key, if it has one, with what it asks for.
+fn digest_of(headers: &Headers<'_>, wish: impl Serialize) -> Result<Option<u64>, ApiError> {
+    let digest = |key| {
+        let hash = blake3::hash(&postcard::to_stdvec(&(key, wish)).expect("requests encode into memory"));
+        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32"))
+    };
+    Ok(idempotency_key(headers)?.map(digest))
 }
 
-async fn change(gateway: &Gateway, prefix: &str, edit: impl Fn(&mut Rollout)) -> Answer {
+/// Does nothing if the digest is known. `edit` gives the number of the release that it names, and so does this.
+async fn change(
+    gateway: &Gateway,
+    (prefix, digest): (&str, Option<u64>),
+    edit: impl Fn(&mut Rollout) -> u64,
+) -> Result<u64, ApiError> {
+    let mut answer = 0;
     let changed = |old: Option<Rollout>| {
         let mut new = old.clone().unwrap_or_default();
-        edit(&mut new);
+        if let Some(first) = new.first_answer(digest) {
+            answer = first;
+            return Ok(old);
+        }
+        answer = edit(&mut new);
         // An emptied one stays, so that its spaces are still counted and their code is kept.
-        Ok((old.is_some() || new != Rollout::default()).then_some(new))
+        let is_kept = old.is_some() || new != Rollout::default();
+        new.keep_answer(digest, answer);
+        Ok(is_kept.then_some(new))
     };
-    settings::change(gateway, prefix, changed).await.map(|_| ok(&json!({ "prefix": prefix })))
+    settings::change(gateway, prefix, changed).await?;
+    Ok(answer)
 }
 
-pub async fn roll_back(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) -> Answer {
+/// For a change that names no release.
+async fn amend(gateway: &Gateway, place: (&str, Option<u64>), edit: impl Fn(&mut Rollout)) -> Answer {
+    change(gateway, place, |rollout| {
+        edit(rollout);
+        0
+    })
+    .await?;
+    Ok(ok(&json!({ "prefix": place.0 })))
+}
+
+fn answer_in_force(prefix: &str, number: u64, share: Share) -> Answer {
+    Ok(ok(&json!({ "prefix": prefix, "release": number, "percent": progress::percent(share.percent()) })))
+}
+
+async fn put_in_force(gateway: &Gateway, digest: Option<u64>, release: Arc<Release>, share: Share) -> Answer {
+    let begin = |rollout: &mut Rollout| {
+        rollout.begin(release.clone(), share);
+        release.number
+    };
+    answer_in_force(&release.prefix, change(gateway, (&release.prefix, digest), begin).await?, share)
+}
+
+pub async fn roll_back(
+    gateway: &Gateway,
+    claims: &Claims,
+    headers: &Headers<'_>,
+    body: &mut Upload<'_>,
+) -> Answer {
     claims.require_admin()?;
     let Rollback { prefix, to, dry_run, after } =
         parse_object(&body.read("the request", SMALL_BODY_BYTES).await?)?;
@@ -228,7 +281,7 @@ pub async fn roll_back(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>
         None => ask_for_release(gateway, ReleaseRequest::Get(prefix.clone(), to)).await?,
     };
     if !dry_run {
-        return put_in_force(gateway, release, Share::ALL).await;
+        return put_in_force(gateway, digest_of(headers, ("rollback", to))?, release, Share::ALL).await;
     }
     rollout.begin(release, Share::ALL);
     proposal.set(&prefix, Some(&rollout));
@@ -236,14 +289,18 @@ pub async fn roll_back(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>
 }
 
 /// Its spaces keep the programs that they have, unless a shorter prefix has a release.
-pub async fn end(gateway: &Gateway, claims: &Claims, query: &str) -> Answer {
+pub async fn end(gateway: &Gateway, claims: &Claims, headers: &Headers<'_>, query: &str) -> Answer {
     claims.require_admin()?;
-    change(gateway, &prefix_in(query)?, |rollout| (rollout.base, rollout.trial) = (None, None)).await
+    amend(gateway, (&prefix_in(query)?, digest_of(headers, "end")?), |rollout| {
+        (rollout.base, rollout.trial) = (None, None)
+    })
+    .await
 }
 
 pub async fn put_secret(
     gateway: &Gateway,
     claims: &Claims,
+    headers: &Headers<'_>,
     secret: &str,
     query: &str,
     body: &mut Upload<'_>,
@@ -256,11 +313,23 @@ pub async fn put_secret(
     let ReleaseAnswer::Encrypted(row) = ask_library(gateway, ReleaseRequest::Encrypt(value)).await? else {
         return Err(wrong_response());
     };
-    change(gateway, &prefix, |rollout| drop(rollout.secrets.insert(name.clone(), row.clone()))).await
+    amend(gateway, (&prefix, digest_of(headers, ("secret", &name, &row))?), |rollout| {
+        drop(rollout.secrets.insert(name.clone(), row.clone()))
+    })
+    .await
 }
 
-pub async fn delete_secret(gateway: &Gateway, claims: &Claims, secret: &str, query: &str) -> Answer {
+pub async fn delete_secret(
+    gateway: &Gateway,
+    claims: &Claims,
+    headers: &Headers<'_>,
+    secret: &str,
+    query: &str,
+) -> Answer {
     claims.require_admin()?;
     let name = name(secret)?;
-    change(gateway, &prefix_in(query)?, |rollout| drop(rollout.secrets.remove(&name))).await
+    amend(gateway, (&prefix_in(query)?, digest_of(headers, ("no secret", &name))?), |rollout| {
+        drop(rollout.secrets.remove(&name))
+    })
+    .await
 }
