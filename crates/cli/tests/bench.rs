@@ -150,6 +150,15 @@ fn every_fault_is_done_and_measured() {
 }
 
 #[test]
+fn a_release_and_its_rollback_are_measured_and_give_no_wrong_answer() {
+    let report =
+        bench("tidewell --scale 0.003 --doc-scale 0.05 --rate 100 --fault release", &["--duration", "6s"]);
+    let p99s =
+        report.stages[0].findings.iter().filter(|it| it.name == "p99 meanwhile" && it.value > Some(0.0));
+    assert_eq!(p99s.count(), 2);
+}
+
+#[test]
 fn a_change_feed_is_measured_and_its_consumers_copy_checked() {
     let report = bench("tidewell --scale 0.003 --doc-scale 0.05 --rate 100 --fault feed", &[]);
     let found = |name| report.stages.iter().flat_map(|it| &it.findings).find(|it| it.name == name)?.value;

@@ -221,6 +221,20 @@ fn requests_keep_their_policies_and_their_parts_in_order() {
 }
 
 #[test]
+fn no_run_sees_half_a_release_and_each_rollout_ends() {
+    let summary = run_all(0..16, tidewell_lab::sim::run_releases);
+    assert!(
+        summary.counts["runs under a release"] > 1_000 && summary.counts["releases and rollbacks"] > 50,
+        "{summary}"
+    );
+    for mark in
+        ["a new space begins with its release", "a space cannot take its release", "a split is applied"]
+    {
+        assert!(summary.marks[mark] > 0, "{summary}");
+    }
+}
+
+#[test]
 fn each_webhook_runs_once_however_often_it_is_delivered() {
     let summary = run_all((0..16).chain([92_000_184]), tidewell_lab::sim::run_hooks);
     assert!(summary.counts["webhooks"] > 1_000, "{summary}");

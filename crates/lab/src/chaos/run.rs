@@ -14,7 +14,9 @@ use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep};
 
 use super::growth::Growth;
-use super::{Api, Fault, Injector, Kind, Load, Mock, Recorder, Round, Trial, Users, end_load_faults};
+use super::{
+    Api, Fault, Injector, Kind, Load, Mock, Recorder, Releaser, Round, Trial, Users, end_load_faults,
+};
 use crate::check::check;
 use crate::check::history::{Entry, Micros, Record};
 use crate::client::Client;
@@ -125,6 +127,7 @@ async fn run_locally(args: &Args, dir: PathBuf, recorder: Recorder) -> Result<Ve
     trial.add_consumers(CHANGES_KEPT).await?;
     let clients = trial.clients.clone();
     let callers = api.install_callers(clients.client.apart(), args.load.seed).await?;
+    let releaser = Releaser::begin(clients.client.apart(), args.load.seed).await?;
     let mut injector = Injector::new(&mut cluster, &clients);
     if kinds.contains(&Kind::Partition) {
         injector.interpose_links().await?;
@@ -137,7 +140,10 @@ async fn run_locally(args: &Args, dir: PathBuf, recorder: Recorder) -> Result<Ve
         is_over.set(true);
         Ok(())
     };
-    for (space, calls) in tokio::try_join!(faults, callers.run(is_over, SHORTEST_SECOND))?.1 {
+    let ((), calls, rollouts) =
+        tokio::try_join!(faults, callers.run(is_over, SHORTEST_SECOND), releaser.run(is_over))?;
+    clients.recorder.record("", 0, Entry::Rollouts(rollouts.into()));
+    for (space, calls) in calls {
         clients.recorder.record(&space, 0, Entry::Calls(calls.into()));
     }
     let history = trial.finish().await?;

@@ -95,6 +95,8 @@ pub enum Entry {
     Attempt(Attempt),
     /// All that a space's requests with a policy have met.
     Calls(Box<super::calls::Calls>),
+    /// All that an operator has released under one prefix, and what its spaces' runs have seen.
+    Rollouts(Box<super::rollouts::Rollouts>),
     /// What the error of a run that threw or rejected says that it saw.
     FailedRun(Receipt),
     /// An entry in the list of failures.

@@ -19,6 +19,7 @@ mod releases;
 mod replay;
 mod requests;
 mod restores;
+pub mod rollouts;
 pub mod script;
 mod state;
 #[cfg(test)]
@@ -70,6 +71,7 @@ pub fn check(history: &[Record]) -> Verdict {
     index.spaces.keys().for_each(|space| replay::replay(&index, space, &mut output, &mut verdict));
     effects::check(&index, &output.sent, &failures, &mut verdict);
     change_feeds::check(history, &index, &output.writes, &mut verdict);
+    rollouts::check(history, &mut verdict);
     times::check(history, &index, &mut verdict);
     requests::check(history, &index, &output.made, &mut verdict);
     calls::check(history, &mut verdict);

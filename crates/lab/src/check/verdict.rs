@@ -21,6 +21,8 @@ pub enum Violation {
     WrongFailedRead,
     /// A run used code or a config that was not installed when it committed.
     WrongRelease,
+    /// A run saw programs of two releases.
+    HalfARelease,
     /// A run was shown another time than that of its event's acceptance.
     WrongTime,
     /// An upgrade was taken or refused wrongly.

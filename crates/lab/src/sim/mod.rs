@@ -22,6 +22,7 @@ mod machine;
 mod mender;
 mod missed_splits;
 mod ready;
+mod releases;
 mod requests;
 mod schedules;
 mod served;
@@ -67,6 +68,7 @@ pub use self::lost_majority::{
 pub use self::mender::run_mender;
 pub use self::missed_splits::{run_return_after_missed_splits, run_return_of_a_named_store};
 pub use self::ready::run_readiness;
+pub use self::releases::run_releases;
 pub use self::requests::run_requests;
 pub use self::schedules::{WrongClocks, run_schedules, run_schedules_with};
 pub use self::served::{Trouble, run_served};
@@ -154,6 +156,9 @@ pub struct Args {
     /// Checks only that each delivery of a webhook runs once, however often it is sent
     #[arg(long, group = "scenario")]
     hooks: bool,
+    /// Checks only that spaces go from one whole release to another, as an operator releases and rolls back
+    #[arg(long, group = "scenario")]
+    releases: bool,
     /// Checks only requests' retries, limits, cancels and streamed answers
     #[arg(long, group = "scenario")]
     requests: bool,
@@ -232,6 +237,7 @@ fn simulate(args: &Args) -> Result<Summary> {
         _ if args.usage => run_usage,
         _ if args.schedules => run_schedules,
         _ if args.hooks => run_hooks,
+        _ if args.releases => run_releases,
         _ if args.requests => run_requests,
         _ if args.twins => run_twins,
         _ if args.bulky => run_bulky,

@@ -6,6 +6,7 @@ mod outage;
 mod overload;
 mod planned;
 mod programs;
+mod release;
 mod runaways;
 mod silence;
 mod starved;
@@ -69,6 +70,8 @@ pub enum Fault {
     Move,
     /// Adds a change feed of all spaces, whose consumer keeps up and then is away for a stage
     Feed,
+    /// Releases ten of the programs to all spaces, and rolls that back
+    Release,
 }
 
 impl Fault {
@@ -99,6 +102,7 @@ impl Fault {
             Self::Rolling => vec![Operation::RollingRestart.measure(run, plan, cluster?).await?],
             Self::Secret => vec![Operation::NewSecret.measure(run, plan, cluster?).await?],
             Self::Move => vec![Operation::Replacement.measure(run, plan, cluster?).await?],
+            Self::Release => vec![release::measure(run, plan).await?],
             Self::Feed => change_feed::measure(run, plan).await?,
             Self::Loads => vec![waiters::measure(run, plan, scale).await?],
         })
