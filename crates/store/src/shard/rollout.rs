@@ -42,8 +42,6 @@ pub(super) struct RolloutState {
     /// The releases in force have changed since the last tick.
     has_news: bool,
     last_move_at: Millis,
-    /// From then on a space moves with its next call or letter.
-    in_force_at: Millis,
     /// When the library's copy of the settings is next to be written, if it may be behind.
     copy_at: Option<Millis>,
     pub has_secrets_to_reencrypt: bool,
@@ -108,7 +106,12 @@ impl Shard {
         self.copy_settings_if_due(context);
         let (now, state) = (context.now.mono, &mut self.rollout);
         if std::mem::take(&mut state.has_news) {
-            state.in_force_at = now + HEAD_START_OF_EXECUTORS;
+            let prefixes = Vec::from_iter(state.rollouts.0.keys().cloned());
+            for space in prefixes.iter().flat_map(|prefix| self.overview.under(prefix)) {
+                if !state.is_current(space) {
+                    state.due.set(space, Some(now + HEAD_START_OF_EXECUTORS));
+                }
+            }
         }
         while let Some(space) = self.rollout.due.first_due(now) {
             if !context.admission.has_spare_time() && now < self.rollout.last_move_at + ONE_AT_LEAST_EVERY {
@@ -172,10 +175,6 @@ impl Shard {
         space: &Name,
         needs_it: impl FnOnce(&Release, &Header) -> bool,
     ) -> Result<()> {
-        let state = &self.rollout;
-        if context.now.mono >= state.in_force_at && state.rollouts.cover(space) && !state.is_current(space) {
-            self.bring_to_its_release(context, space);
-        }
         let state = &self.rollout;
         if state.rollouts.0.is_empty() || state.standings.contains_key(space) || *space == Name::library() {
             return Ok(());
