@@ -16,6 +16,7 @@ use crate::backups::{PROGRAM, back_up, new_space, run};
 use crate::clocks::wrong_clock;
 use crate::failed_restores::in_front_of;
 use crate::put_back::take_step;
+use crate::releases::{project, release, tenant, version};
 use crate::requests::{Server, response};
 use crate::support::{BINARY, Space, assert_contains, eventually, options, stderr, stdout};
 
@@ -591,4 +592,21 @@ fn old_points_go_while_a_points_own_file_cannot_be_written() {
     });
     fs::remove_dir(obstacle).unwrap();
     follower.catch_up();
+}
+
+#[test]
+fn each_point_has_the_releases_of_its_time() {
+    let (old, place) = (new_space(), TempDir::new().unwrap());
+    tenant(&old, 0).put("doc", 1);
+    add_point(&old, &place);
+    release(&old, project(1));
+    let first = add_point(&old, &place);
+    release(&old, project(2));
+    add_point(&old, &place);
+    for (at, wanted) in [(format!("--at {} ", time_of(&first)), 1), (String::new(), 2)] {
+        let new = new_space();
+        stdout(&run(&new, &format!("restore {at}--from"), place.path()));
+        assert_eq!(version(&tenant(&new, 0)), wanted);
+        assert_eq!(version(&tenant(&new, "born").present_tenant()), wanted);
+    }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tidewell_lab::local::{LocalCluster, Options};
 
+use crate::releases::{project, release, roll_back, tenant};
 use crate::support::{COUNTER, Space, assert_contains, eventually, options};
 
 fn restart_with(space: Space, node: &str, change: impl FnOnce(&mut Vec<String>)) -> Space {
@@ -83,4 +84,17 @@ fn a_store_whose_log_has_found_no_room_comes_back_by_itself() {
     let space = Space::once_ready(space.into_cluster(), "tenant");
     assert_eq!(space.doc("kept"), 1);
     space.put("new", 2);
+}
+
+#[test]
+fn a_full_disk_refuses_no_rollback() {
+    let mut home = Space::once_ready(LocalCluster::start(Options { stores: 1, ..options("") }).unwrap(), "t");
+    tenant(&home, "a").put("kept", 1);
+    release(&home, project(1));
+    release(&home, project(2));
+    let node = home.cluster.nodes[0].name.clone();
+    home = restart_with(home, &node, |command| command.push("--disk-reserve=1000PB".into()));
+    eventually("a refusal", || (tenant(&home, "a").send("PUT docs/new", 1).status == 429).then_some(()));
+    roll_back(&home, 1);
+    assert_contains(&tenant(&home, "a").get("programs/q").is(200)["source"], "=> 1 ");
 }

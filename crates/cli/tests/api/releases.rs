@@ -12,7 +12,7 @@ use crate::shell::Shell;
 use crate::support::{Space, assert_contains, each, eventually, options, source, stderr, stdout};
 
 /// Its `look` tells its own version, and that of the program `q`.
-fn project(version: u32) -> Value {
+pub fn project(version: u32) -> Value {
     let p = format!(
         "on: {{
             look: (ctx) => [{version}, ctx.get('@q/version')],
@@ -35,7 +35,7 @@ fn prefix_of(home: &Space) -> String {
     format!("{}-", home.name)
 }
 
-fn tenant(home: &Space, name: impl std::fmt::Display) -> Space {
+pub fn tenant(home: &Space, name: impl std::fmt::Display) -> Space {
     Space::on(home.cluster.clone(), &format!("{}{name}", prefix_of(home)))
 }
 
@@ -65,13 +65,13 @@ pub fn release(home: &Space, programs: Value) -> Value {
     number
 }
 
-fn roll_back(home: &Space, to: u32) {
+pub fn roll_back(home: &Space, to: u32) {
     begin(home, json!({ "to": to }));
     progress(home);
 }
 
 #[track_caller]
-fn version(space: &Space) -> u64 {
+pub fn version(space: &Space) -> u64 {
     let seen = space.run("look", 0);
     assert_eq!(seen[0], seen[1], "{} has half a release", space.name);
     seen[0].as_u64().unwrap()

@@ -72,6 +72,7 @@ fn status_leads_through_the_change_and_all_that_the_former_secret_opened_ends_wi
     let space = space_with_a_secret(cluster_that_may_reach(&server));
     let former = space.token(&["--space", "caller", "--user", "ada", "--can", "read"]);
     space.put("note", 1);
+    space.send("PUT /v1/secrets/shared?prefix=call", json!("for the prefix")).is(200);
 
     let space = restarted(space, &[0], BOTH);
     await_status(&space, "Finish this round of restarts");
@@ -90,6 +91,8 @@ fn status_leads_through_the_change_and_all_that_the_former_secret_opened_ends_wi
     let space = restarted(space, &[1, 2], ONLY_NEW);
     await_status(&space, "accepts no other");
     assert_secret_is_sent(&space, &server);
+    space.run("call", json!({ "url": server.url(), "secret": "shared" }));
+    eventually("the prefix's secret", || server.requests().pop().filter(|it| it.contains("for the prefix")));
     for watch in watches {
         let end = std::io::read_to_string(watch).err().map(|error| error.to_string());
         assert!(!end.unwrap_or_default().contains("timeout"));
