@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde_json::json;
+use tidewell_model::release::Share;
 use tidewell_model::{CodeHash, Name, limits};
 use ureq::http::Method;
 
@@ -44,13 +45,18 @@ pub struct Deploy {
     #[arg(long, conflicts_with_all = ["file", "reset", "tenant"])]
     prefix: Option<String>,
     /// Only to this part of them, from 0.01 to 100. A larger part includes a smaller one's spaces
-    #[arg(long, requires = "prefix")]
+    #[arg(long, requires = "prefix", value_parser = parse_percent)]
     percent: Option<f64>,
     /// Change nothing, but say what would be refused, and which pending events and timers would lose their handler
     #[arg(long)]
     dry_run: bool,
     #[command(flatten)]
     place: InSpace,
+}
+
+/// JSON would turn one that is not finite into `null`, which means all spaces.
+fn parse_percent(text: &str) -> Result<f64> {
+    Ok(Share::of_percent(text.parse()?)?.percent())
 }
 
 impl Deploy {

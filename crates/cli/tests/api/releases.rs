@@ -127,6 +127,31 @@ fn the_commands_try_a_release_on_a_few_spaces_widen_it_count_its_failures_and_ta
 }
 
 #[test]
+fn a_release_that_is_given_again_undoes_a_spaces_changes_to_it_but_replaces_no_program_of_its_own() {
+    let shell = Shell::new();
+    let (home, space) = (&shell.space, tenant(&shell.space, 0));
+    release(home, project(1));
+    space.post("fail", 0);
+    space.send("PUT programs/p", project(9)["p"].take()).is(200);
+    space.delete("programs/q").is(200);
+    assert_eq!((release(home, project(1)), version(&space)), (json!(1), 1));
+    assert_eq!(progress(home)["releases"][0]["failures"], 1);
+
+    space.deploy("extra", "on: { own() {} }");
+    let mut second = project(2);
+    second["extra"] = second["q"].clone();
+    release(home, second);
+    assert_contains(&progress(home)["refusals"][0]["message"], "own program extra");
+    roll_back(home, 1);
+    assert_contains(&space.get("programs/extra").is(200)["source"], "own()");
+
+    write_project(&shell, project(3));
+    let unfit = home.command(&["deploy", "--prefix", &prefix_of(home), "--percent", "NaN"]).output().unwrap();
+    assert_contains(stderr(&unfit), "from 0.01 to 100");
+    home.delete("/v1/releases?prefix=mistyped").fails(404, "not_found");
+}
+
+#[test]
 fn a_late_copy_of_a_release_does_not_undo_its_rollback() {
     let home = Space::new();
     release(&home, project(1));
@@ -307,14 +332,15 @@ fn a_releases_bounds_stay_if_the_next_leaves_them_out_and_a_rollback_is_exact() 
 fn a_dry_run_names_the_events_and_timers_that_would_lose_their_handler() {
     let shell = Shell::new();
     let (under, prefix) = (tenant(&shell.space, 0), format!("--prefix {}", prefix_of(&shell.space)));
-    write_project(&shell, project(1));
+    let mut programs = project(1);
+    programs["s"] = json!({ "source": source("on: { wait: (ctx) => ctx.get('slow'), gone() {} }") });
+    write_project(&shell, programs);
     for (space, line) in [(&under, format!("deploy {prefix}")), (&shell.space, "deploy".into())] {
         shell.prints(&line);
         _ = ["only1", "only1", "look"].map(|stream| space.run("later", json!(stream)));
         // The first event waits for its load, and the second behind it.
         let delay =
             json!({ "kind": "load", "space": space.name, "prefix": "slow", "mode": "flaky", "ms": 600_000 });
-        space.deploy("s", "on: { wait: (ctx) => ctx.get('slow'), gone() {} }");
         space.send("POST /v1/faults", delay).is(200);
         _ = ["wait", "gone"]
             .map(|stream| space.send(&format!("POST programs/s/streams/{stream}"), 0).is(202));
@@ -406,6 +432,9 @@ fn a_prefixs_secret_serves_spaces_without_their_own_and_is_in_no_file() {
     }
     assert_eq!(progress(&home)["secrets"], json!(["api"]));
     assert_eq!(crate::secrets::files_with("hunter2", &home.cluster.dir), "");
+    let (backup, stranger) = (back_up(&home), new_space());
+    assert_contains(stderr(&run(&stranger, "restore --from", backup.path())), "--old-secret-file");
+    stdout(&run(&stranger, "restore --accept-lost-secrets --from", backup.path()));
     stdout(&home.command(&["secrets", "delete", "api", "--prefix", "t-"]).output().unwrap());
     tenant(&home, "any").post("call", json!(server.url()));
     assert_contains(&tenant(&home, "any").wait_for_failures(1)[0], "no secret");

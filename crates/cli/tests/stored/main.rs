@@ -91,14 +91,15 @@ async fn finalizing_first_lists_the_reused_names_whose_addresses_work_before_and
         until("the sends", async || Ok(client.get("acme", "taken").await? == taken)).await.unwrap();
     };
     send_both_ways(json!(["acme", named])).await;
-    let release = format!("deploy --prefix t- {}", file.display());
-    let (is_done, said) = run(&release);
-    assert!(!is_done && said.contains("cluster finalize"), "{said}");
+    let release = json!({ "prefix": "t-", "programs": { "p": { "source": source } } });
+    let release = Request::new(Method::POST, "/v1/releases").json(&release);
+    let said = format!("{:#}", client.call::<Value>(&release).await.unwrap_err());
+    assert!(said.contains("cluster finalize"), "{said}");
     let (is_done, said) = run("cluster finalize");
     assert!(!is_done && said.starts_with(&format!("{named}\n")) && said.contains("--yes"), "{said}");
     assert_eq!(run("cluster finalize --yes"), (true, "The cluster now has version 6.\n".into()));
     send_both_ways(json!(["acme", named, named])).await;
-    until("a release", async || Ok(run(&release).0)).await.unwrap();
+    until("a release", async || Ok(client.call::<Value>(&release).await.is_ok())).await.unwrap();
     check_all_is_there(&cluster).await;
 }
 

@@ -50,6 +50,7 @@ pub struct Release {
     pub prefix: Text,
     pub number: u64,
     /// Of all the rest, and never 0. Another cluster may give other programs the same number.
+    /// It changes each time that the release is put in force, so that spaces which have changed its programs take it anew.
     pub id: u64,
     pub programs: Programs,
 }
@@ -102,6 +103,8 @@ pub struct Rollout {
     pub secrets: BTreeMap<Name, Bytes>,
     /// The last changes that came with idempotency keys, oldest first. Each is a digest, with the release that it named.
     keys: Vec<(u64, u64)>,
+    /// How often a release has been put in force.
+    rounds: u64,
 }
 
 impl Setting for Rollout {
@@ -121,8 +124,12 @@ impl Rollout {
 
     /// It ends any other trial.
     pub fn begin(&mut self, release: Arc<Release>, share: Share) {
+        self.rounds += 1;
+        let id = xxh3_64_with_seed(&release.id.to_le_bytes(), self.rounds) | 1;
+        let release = Arc::new(Release { id, ..Arc::unwrap_or_clone(release) });
         self.base = if share == Share::ALL { Some(release.clone()) } else { self.base.take() };
-        self.trial = (self.base.as_ref() != Some(&release)).then_some((release, share));
+        self.trial =
+            self.base.as_ref().is_none_or(|it| it.number != release.number).then_some((release, share));
     }
 
     /// The trial's first.

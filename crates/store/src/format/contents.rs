@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use tidewell_model::backup::{SavedProgram, StoredRow};
 use tidewell_model::event::{EventId, Source};
 use tidewell_model::outbox::{Letter, Parcel};
+use tidewell_model::release::Rollout;
 use tidewell_model::settings::Settings;
 use tidewell_model::storage::Table;
 use tidewell_model::{ApiError, DocId, HashMap, Json, Name, Seq, SpaceHash, Tenant};
@@ -28,7 +29,7 @@ pub enum Kind {
     Tombstone,
     Document,
     Program,
-    /// A secret, or those that a request has carried.
+    /// A secret, those that a request has carried, or the settings with those of prefixes.
     Secret,
     Other,
 }
@@ -44,12 +45,17 @@ impl Kind {
             table if DOCS.own_key(table, key).is_some() => Self::Document,
             table if PROGRAMS.own_key(table, key).is_some() => Self::Program,
             table if SECRETS.own_key(table, key).or(CARRIED.own_key(table, key)).is_some() => Self::Secret,
+            table if SETTINGS.own_key(table, key).is_some() => Self::Secret,
             _ => Self::Other,
         }
     }
 }
 
 pub fn secrets_in(row: &StoredRow) -> Result<Vec<StoredSecret>> {
+    if let Some((_, settings)) = read(&SETTINGS, row)? {
+        let rows = settings.all::<Rollout>().flat_map(|(_, rollout)| rollout.secrets.into_values());
+        return rows.map(|row| SECRETS.decode(&row)).collect();
+    }
     let carried = read(&CARRIED, row)?.map(|(_, all)| all).unwrap_or_default();
     Ok(carried.into_iter().chain(read(&SECRETS, row)?.map(|(_, secret)| secret)).collect())
 }

@@ -19,7 +19,7 @@ use tidewell_model::release::{
     Rollout, Share, parse_prefix,
 };
 use tidewell_model::request::{Request, Response};
-use tidewell_model::{ApiError, CodeHash, Json, Name, Text};
+use tidewell_model::{ApiError, CodeHash, ErrorCode, Json, Name, Text};
 
 pub use self::preview::show_stranded;
 pub use self::progress::{list, prefixes};
@@ -291,7 +291,11 @@ pub async fn roll_back(
 /// Its spaces keep the programs that they have, unless a shorter prefix has a release.
 pub async fn end(gateway: &Gateway, claims: &Claims, headers: &Headers<'_>, query: &str) -> Answer {
     claims.require_admin()?;
-    amend(gateway, (&prefix_in(query)?, digest_of(headers, "end")?), |rollout| {
+    let prefix = prefix_in(query)?;
+    if settings::current(gateway).await?.get::<Rollout>(&prefix).is_none() {
+        return Err(ApiError::new(ErrorCode::NotFound, format!("the prefix {prefix:?} has had no release")));
+    }
+    amend(gateway, (&prefix, digest_of(headers, "end")?), |rollout| {
         (rollout.base, rollout.trial) = (None, None)
     })
     .await

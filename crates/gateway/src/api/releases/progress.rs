@@ -52,7 +52,9 @@ pub async fn prefixes(gateway: &Gateway, claims: &Claims) -> Answer {
             .map(|it| json!({ "release": it.number, "percent": percent(percent_of(&rollout, it.number)) }));
         json!({ "prefix": prefix, "inForce": Vec::from_iter(in_force), "secrets": Vec::from_iter(rollout.secrets.keys()) })
     };
-    Ok(ok(&json!({ "prefixes": Vec::from_iter(settings::current(gateway).await?.all().map(show)) })))
+    let has_something = |(_, it): &(Text, Rollout)| it.releases().next().is_some() || !it.secrets.is_empty();
+    let all = Vec::from_iter(settings::current(gateway).await?.all().filter(has_something).map(show));
+    Ok(ok(&json!({ "prefixes": all })))
 }
 
 pub async fn list(gateway: &Gateway, claims: &Claims, query: &str) -> Answer {

@@ -98,6 +98,14 @@ impl Edit<'_, part::Programs> {
         let (mut replacements, mut programs) = (Vec::new(), BTreeMap::new());
         for (name, released) in &release.programs {
             let (present, adopted) = (absent_if_malformed(self.program(name))?, old.programs.get(name));
+            // A space's first release takes over from the deploys that it has had until then.
+            let is_own = old.adoption.number > 0 && old.live(name).is_none();
+            if is_own && present.as_ref().is_some_and(|it| it.program.code != released.program.code) {
+                let message = format!(
+                    "the release would replace the space's own program {name}: remove that, or deploy the release's source as it"
+                );
+                return Err(Problem::refused(ErrorCode::BadRequest, message));
+            }
             let parked = adopted.and_then(|it| it.parked.as_ref()).map(|(program, marks)| (program, marks));
             let settings = present.as_ref().map(|it| (&it.program, &it.annotation)).or(parked);
             // The space may have given the name to a program of its own since the release's was removed.
@@ -124,8 +132,11 @@ impl Edit<'_, part::Programs> {
                 parked.is_some().then(|| (name.clone(), AdoptedProgram { parked, ..adopted.clone() })),
             );
         }
-        let (prefix, last_failure) = (release.prefix.clone(), self.header.cold.trouble.last_failure);
-        let adoption = Adoption { prefix, number: release.number, id: release.id, last_failure };
+        let is_renewed = (&old.adoption.prefix, old.adoption.number) == (&release.prefix, release.number);
+        let last_failure =
+            if is_renewed { old.adoption.last_failure } else { self.header.cold.trouble.last_failure };
+        let adoption =
+            Adoption { prefix: release.prefix.clone(), number: release.number, id: release.id, last_failure };
         Ok((replacements, Adopted { adoption, programs }))
     }
 
