@@ -1,0 +1,19 @@
+# Settings of the whole cluster
+
+[Releases](releases.md) and [change feeds](change-feeds.md) hold for all spaces under a prefix, also for those that do not exist yet, and each gateway needs the issuers of users' tokens.
+Until then everything belonged to one space, or was a flag of one node. All three needed a small record that changes rarely, reaches every shard and gateway, and outlasts splits, failovers and restores.
+Options marked *reasoned* were not built.
+
+| Option | Verdict |
+|---|---|
+| A flag or file of each node (*reasoned*) | Nodes can differ, and a change needs restarts. |
+| A system space that shards poll (*reasoned*) | Backups and size come free. But a shard that has just opened cannot take a new space's first event before another shard has answered, so one lost shard stops all. 1,000 machines would poll one leader. |
+| The same, pushed as effects (*reasoned*) | Effects go to spaces. Shards split meanwhile, and gateways have no queue. |
+| **A record in the control group, sent with the map** | Chosen. Every node already gets the map, and a shard needs nobody else once it has the record. |
+
+- There is one revision for all kinds, and a change names the revision that it was made from. So rules across entries, such as that prefixes do not overlap, are checked by whoever changes them, and the control group knows no kind.
+- Each lane commits the settings in its shard's own rows before it acts on them. A new leader with an older map therefore never goes back, and both halves of a split have them.
+- A change is confirmed once it has been pushed to every lane. That makes "new spaces have it from now on" a promise, and a shard that is away delays only the answer.
+- Backups hold spaces, and not the control group. So the lane of the space `.releases` keeps a copy there, and a whole restore puts that back.
+
+The price is a bound of 1 MiB, since every node gets all of it with each change. Anything large is kept elsewhere and named by its hash, as a release's code is.
