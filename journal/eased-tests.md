@@ -115,6 +115,7 @@ With 750 ms, a35585d0 answered all 128 posts in about 3 s. At 5371aa9b, 60 of 72
 |---|---|---|
 | `the_room_for_compactions_is_enough_if_…` | Deleted, with the levels that it spoke of | `the_room_for_compactions_covers_each_job_…` holds every job of a compressed rewrite to the claim before it, and to the claim at a start. **It failed:** a job wrote 2.16 MB on a claim of 1.09. A stack whose largest run was one file found no place to be cut, and was merged whole, while the claim reckoned with a split. It is now cut by another run. A merge could also write a thousandth more than it read, so its claim has a sixteenth to spare. |
 | `fill_three_quarters` | Any claim above zero after a restart, for a third of the disk | At least the largest file. A third of the disk was the size of a leveled compaction, and is what stacks were built to end. The test above has the exact bound. |
+| `a_hurried_read_…` | New, but only of the engine, so nothing showed that a real lane hurries its reads | `a_post_whose_key_is_only_on_the_disk_…` drops a real node's files from the page cache, and demands that its lane finds them missing. Loads go through the same function, and `a_slow_engine_parks_the_run_…` shows what a lane then does. |
 
 ## Changed for one window, and for requests' options
 

@@ -92,7 +92,7 @@ Compaction cost 66 µs an event for that one copy. So the data fits, and the lim
 | Aged again | 301 | 242 | 13.5 |
 
 So it is 8 to 15% slower, against a target of a tenth. The lanes have all of that, presumably for reading each effect's mark and counter. In the run with refusals they waited for a core ten times as long as in the other,
-so other work on those cores is suspected. In the last run, the expiry showed in no second. A hundred million keys were not run.
+so other work on those cores is suspected. In the last run, the expiry showed in no second. A hundred million keys [were run later](an-aged-cluster.md).
 
 **A store that is silent for 15 s,** one of four under load, took no snapshot when it came back, and all shards were whole a second later. Four had been copied elsewhere in the 3 s before.
 
@@ -108,7 +108,7 @@ so other work on those cores is suspected. In the last run, the expiry showed in
 
 A lane answers its own small loads. It used to time them, and give them all to other threads once a tenth were slow, so it still slept for that tenth.
 RocksDB's cache-only reads would miss most rows, which are in the kernel's cache. So a lane's load now reads with `RWF_NOWAIT`, and goes to another thread only if that fails. That also saves a system call for each load.
-**Keys, marks and headers still wait for the disk on a lane.** Parking a space for those needs an edit that can be taken up again in its turn, which was not built.
+For keys, marks and headers, [the call waits](waiting-for-the-disk.md).
 
 ## Wrong guesses
 

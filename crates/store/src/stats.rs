@@ -41,6 +41,7 @@ counters! {
     effects_repeated: "Outbox rows that came again, and that their target space ignored",
     effects_delivered: "Outbox rows that their target acknowledged",
     key_reads: "Idempotency keys that had to be looked for among the stored ones",
+    disk_waits: "Calls that waited for a key, a mark or another row to come from the disk",
     direct_commits: "Direct writes by clients",
     waves_committed: "Waves that committed",
     waves_refused: "Waves refused for a conflict or as invalid",

@@ -10,6 +10,7 @@ mod causes;
 mod change_feeds;
 mod clocks;
 mod cluster_up;
+mod cold_disk;
 mod collector;
 mod command_links;
 mod commands;

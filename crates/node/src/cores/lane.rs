@@ -21,6 +21,7 @@ use tidewell_model::{Message, Millis, Name, NodeId, Now};
 
 use super::arrivals::Arrivals;
 use super::delegation::{News, Report};
+use super::disk_waits::RETRY_AFTER;
 use super::leaders::{Leaders, Load};
 use super::near::{NearLeaders, Tap};
 use super::vitals::Service;
@@ -101,6 +102,7 @@ impl<R: Runner, S: View + Send + Sync + 'static> Lane<R, S> {
         let near = leading.map(|(leaders, if_quick)| {
             Rc::new(NearLeaders {
                 leaders: leaders.into(),
+                disk_waits: Default::default(),
                 if_quick,
                 time_loading: Default::default(),
                 tap: Default::default(),
@@ -185,7 +187,9 @@ impl<R: Runner, S: View + Send + Sync + 'static> Lane<R, S> {
     fn receive(&mut self, now: Now, from: NodeId, message: Message) {
         match (Label::of(&message), &mut self.executor) {
             (Label::Leader(_) | Label::Beat, _) => {
-                self.tell_leaders(|leaders| leaders.receive(from, message))
+                if let Some(near) = &self.near {
+                    near.receive(from, message)
+                }
             }
             (Label::Holder(_) | Label::Reply(_), Some(executor)) => executor.receive(now, from, message),
             _ => {}
@@ -204,6 +208,7 @@ impl<R: Runner, S: View + Send + Sync + 'static> Lane<R, S> {
         is_long: impl FnMut() -> bool,
         mut may_go_on: impl FnMut(Option<Duration>) -> bool,
     ) {
+        self.near.iter().for_each(|near| near.end_disk_waits());
         self.visit_arrivals(now, is_long);
         if self.executor.is_none() {
             while self.visit_waiting(now) {}
@@ -237,10 +242,7 @@ impl<R: Runner, S: View + Send + Sync + 'static> Lane<R, S> {
     /// so too: only to accept an event would make it dearer, and the lane later still.
     fn visit_arrivals(&mut self, now: Now, mut is_long: impl FnMut() -> bool) {
         let Some(near) = self.near.clone() else { return };
-        while self
-            .arrivals
-            .take_visit(&mut self.visited, |from, call| near.leaders.borrow_mut().receive(from, call))
-        {
+        while self.arrivals.take_visit(&mut self.visited, |from, call| near.receive(from, call)) {
             if self.visited.len() >= VISITED_TOGETHER {
                 self.run_visited(now);
             }
@@ -378,6 +380,10 @@ impl<R: Runner, S: View + Send + Sync + 'static> Lane<R, S> {
     pub fn patience(&self, at: Duration, longest: Duration) -> Duration {
         if self.has_work {
             return Duration::ZERO;
+        }
+        if self.near.as_ref().is_some_and(|near| !near.disk_waits.borrow().is_empty()) {
+            let retry = Duration::from_millis(RETRY_AFTER);
+            return self.leaders().map_or(retry, |leaders| leaders.patience(at, retry).min(retry));
         }
         let longest = if self.errands.is_empty() { longest } else { TICK };
         let until = |tick: Millis| Duration::from_millis(tick).saturating_sub(at);

@@ -10,7 +10,7 @@ use std::time::Duration;
 use tidewell_model::cluster::MapChange;
 use tidewell_model::load::Versioned;
 use tidewell_model::message::{CallId, ReadJob};
-use tidewell_model::near::{Snapshot, Standpoint};
+use tidewell_model::near::{IfQuick, Snapshot, Standpoint};
 use tidewell_model::request::Request;
 use tidewell_model::routing::Route;
 use tidewell_model::settings::Settings;
@@ -381,6 +381,20 @@ impl<S: View> Leaders<S> {
             }
             (None, _) => {}
         }
+    }
+
+    /// Whether the leader can handle the call without waiting for its disk, as far as it can tell.
+    pub(super) fn has_rows_for(&mut self, if_quick: &IfQuick, space: &Name, request: &Request) -> bool {
+        let led = serving(&mut self.led, space.space_hash()).zip(self.around.applied.as_deref());
+        led.is_none_or(|(led, applied)| led.has_rows_for(applied, if_quick, space, request))
+    }
+
+    pub(super) fn count_disk_waits(&mut self, count: u64) {
+        self.past_counters.disk_waits += count;
+    }
+
+    pub(super) fn now(&self) -> Millis {
+        self.around.now.mono
     }
 
     pub(super) fn load_at_once(&mut self, at: Standpoint<'_>, id: &DocId) -> Option<Option<Versioned>> {

@@ -3,17 +3,19 @@
 use std::sync::Arc;
 
 use tidewell_model::load::Versioned;
-use tidewell_model::near::Standpoint;
+use tidewell_model::near::{IfQuick, Standpoint};
+use tidewell_model::request::Request;
 use tidewell_model::routing::Route;
 use tidewell_model::settings::Settings;
 use tidewell_model::storage::View;
 use tidewell_model::time::TICK;
 use tidewell_model::version::Version;
-use tidewell_model::{DocId, Millis, Now};
+use tidewell_model::{DocId, Millis, Name, Now};
 use tidewell_replica::{Claim, Draft, FULL_ENTRY_BYTES, Packer, Pending};
 use tidewell_store::{Action, Admission, Context, Executors, Layers, Output, Shard};
 
 use super::delegation::{Layer, Proposal, Session};
+use super::disk_waits::is_in_memory;
 
 /// With this many layers in flight, further writes gather in one, since a read may have to look into each.
 const MAX_LAYERS_IN_FLIGHT: usize = 8;
@@ -130,6 +132,18 @@ impl LedShard {
     ) -> Option<Option<Versioned>> {
         let (group, range) = (self.session.group, self.route.range);
         self.rules.load_at_once(&Draft { group, range, applied, pending: &mut self.pending }, at, id)
+    }
+
+    pub fn has_rows_for<S: View>(
+        &mut self,
+        applied: &S,
+        if_quick: &IfQuick,
+        space: &Name,
+        request: &Request,
+    ) -> bool {
+        let (group, range) = (self.session.group, self.route.range);
+        let view = &Draft { group, range, applied, pending: &mut self.pending };
+        is_in_memory(view, if_quick, |view| self.rules.try_first_reads(view, space, request))
     }
 
     /// Whether the next tick is to take a proposal. Writes that nobody waits for go with the next that somebody does,

@@ -10,6 +10,7 @@ pub mod backups;
 mod change_logs;
 mod commits;
 pub mod delegation;
+mod disk_waits;
 mod elections;
 mod gathering;
 pub mod handover;

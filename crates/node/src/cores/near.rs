@@ -14,6 +14,7 @@ use tidewell_model::wave::Wave;
 use tidewell_model::{DocId, Message, Name, NodeId};
 use tidewell_store::Action;
 
+use super::disk_waits::DiskWaits;
 use super::leaders::Leaders;
 
 pub type Tap = Box<dyn Fn(&Message)>;
@@ -21,12 +22,30 @@ pub type Tap = Box<dyn Fn(&Message)>;
 pub(super) struct NearLeaders<S> {
     /// They never call the executor, so they are never borrowed twice.
     pub leaders: RefCell<Leaders<S>>,
+    pub disk_waits: RefCell<DiskWaits>,
     pub if_quick: IfQuick,
     pub time_loading: Cell<Duration>,
     pub tap: OnceCell<Tap>,
 }
 
 impl<S: View> NearLeaders<S> {
+    /// A call may first wait for the disk.
+    pub fn receive(&self, from: NodeId, message: Message) {
+        let mut leaders = self.leaders.borrow_mut();
+        let message = self.disk_waits.borrow_mut().offer(leaders.now(), (from, message), |space, request| {
+            leaders.has_rows_for(&self.if_quick, space, request)
+        });
+        message.into_iter().for_each(|message| leaders.receive(from, message));
+    }
+
+    pub fn end_disk_waits(&self) {
+        let (mut leaders, mut waits) = (self.leaders.borrow_mut(), self.disk_waits.borrow_mut());
+        let due = waits
+            .take_due(leaders.now(), |space, request| leaders.has_rows_for(&self.if_quick, space, request));
+        leaders.count_disk_waits(std::mem::take(&mut waits.count));
+        due.into_iter().for_each(|(from, call)| leaders.receive(from, call));
+    }
+
     /// Those of other spaces stay, since more may yet arrive for them.
     pub fn take_feeds(&self, me: NodeId, space: &Name, feeds: &mut Vec<Feed>) {
         let is_its_own = |it: &mut Action| matches!(it, Action::Send(to, Message::Feed(feed)) if *to == me && feed.space == *space);
@@ -57,6 +76,12 @@ impl<S: View + Send + Sync + 'static> NearLeader for NearLeaders<S> {
     }
 
     fn judge(&self, id: CallId, space: &Name, wave: &Arc<Wave>, feeds: &mut Vec<Feed>) -> Option<Response> {
+        let now = self.leaders.borrow().now();
+        let has_rows =
+            || self.leaders.borrow_mut().has_rows_for(&self.if_quick, space, &Request::Wave(wave.clone()));
+        if self.disk_waits.borrow_mut().lacks_rows(now, has_rows) {
+            return None;
+        }
         if let Some(tap) = self.tap.get() {
             tap(&Message::Call {
                 id,

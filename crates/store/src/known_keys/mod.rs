@@ -153,9 +153,21 @@ impl KnownKeys {
     pub fn narrow(
         &mut self,
         (space, header): (&Name, &Header),
-        (digest, made_at): (&Digest, Option<UnixMs>),
+        key: (&Digest, Option<UnixMs>),
         periods: &mut Periods,
     ) {
+        self.rule_out((space, header), key, periods)
+            .into_iter()
+            .for_each(|period| self.count_read(space, period));
+    }
+
+    /// The same, but it only tells which periods lack a filter, and earns them none.
+    pub fn rule_out(
+        &self,
+        (space, header): (&Name, &Header),
+        (digest, made_at): (&Digest, Option<UnixMs>),
+        periods: &mut Periods,
+    ) -> Periods {
         let (keys, stored) = (self.spaces.get(space), RecentKeys::above_mark_of(header));
         let recent = keys.and_then(|keys| keys.recent.as_ref()).unwrap_or(&stored);
         let mut unfiltered = Periods::new();
@@ -170,7 +182,7 @@ impl KnownKeys {
             }
             !known.is_some_and(|known| known.rules_out(digest))
         });
-        unfiltered.into_iter().for_each(|period| self.count_read(space, period));
+        unfiltered
     }
 
     fn count_read(&mut self, space: &Name, period: Period) {

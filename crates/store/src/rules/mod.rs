@@ -10,6 +10,7 @@ mod edit;
 mod effects;
 mod events;
 mod figures;
+mod first_reads;
 mod partners;
 
 mod restore;
@@ -40,6 +41,7 @@ pub use events::post::Post;
 pub use events::queue::{decode_event, event_weight};
 pub use events::sweep::Sweep;
 pub use events::unwritten::Unwritten;
+pub use first_reads::FirstReads;
 pub use room::{Count, CountFor, Growth, Overdraft};
 pub use tenancy::{check_issued, check_tenant, may_be_former};
 pub use values::LoggedWrite;

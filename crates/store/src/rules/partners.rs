@@ -78,6 +78,10 @@ impl<T: Row + Serialize> Partners<T> {
         }
     }
 
+    pub fn knows(&self, partner: &Name) -> bool {
+        !matches!(self.get(partner), Known::Nothing)
+    }
+
     /// Must go with each write of a row.
     pub fn set(&mut self, partner: &Name, row: &T) {
         if self.listed.len() >= MOST_LISTED {

@@ -152,6 +152,8 @@ class HurriedFile : public FSRandomAccessFileOwnerWrapper {
     iovec piece{scratch, length};
     if (preadv2(descriptor_, &piece, 1, offset, flags_) != static_cast<ssize_t>(length)) {
       has_missed = true;
+      // The kernel then fetches it while the caller does other work.
+      posix_fadvise(descriptor_, offset, length, POSIX_FADV_WILLNEED);
       *result = Slice();
       return IOStatus::Busy("the block is not in memory");
     }

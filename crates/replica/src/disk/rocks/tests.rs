@@ -607,6 +607,7 @@ fn a_hurried_read_gives_up_on_a_row_that_is_only_on_the_disk_and_blames_no_file(
     // A file system that is itself in memory forgets nothing.
     let is_in_memory = rustix::fs::fstatfs(&file).unwrap().f_type == libc::TMPFS_MAGIC;
     assert_eq!((20..100).step_by(10).all(|row| from_memory(|| read(row)).is_some()), is_in_memory);
+    wait_until("the kernel has fetched a row that was missed", || from_memory(|| read(95)).is_some());
     assert_eq!(rocks.bad_file(), None);
     assert!((0..100).all(|row| read(row).unwrap().is_some()));
 }

@@ -33,7 +33,7 @@ pub struct KeyClaim {
     /// Stands for those two. It is cryptographic, so that no user can find a key that is taken for another's.
     pub digest: Digest,
     pub fingerprint: u64,
-    made_at: Option<UnixMs>,
+    pub made_at: Option<UnixMs>,
 }
 
 /// A length and the bytes, written at once.

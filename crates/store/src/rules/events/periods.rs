@@ -34,6 +34,10 @@ pub struct CachedPeriods {
 }
 
 impl CachedPeriods {
+    pub fn whole(&self) -> Option<Periods> {
+        self.is_whole.then(|| self.known.clone())
+    }
+
     fn add(&mut self, period: Period) {
         if let Err(at) = self.known.binary_search_by(|known| period.cmp(known)) {
             self.known.insert(at, period);

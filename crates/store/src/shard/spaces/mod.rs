@@ -6,6 +6,7 @@
 mod change_records;
 mod editing;
 mod feeds;
+mod first_reads;
 mod heirloom;
 mod intake;
 mod lost_header;
