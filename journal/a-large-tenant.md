@@ -78,6 +78,24 @@ connections on two cores, and the node's `sockets` threads, which carry the post
 the events that had waited, while the pool made the first runs for about 4 s on only one core. The three nodes had two cores each, and a space gets all of the pool's threads but one.
 With eight cores that term should be a fraction, unless the buffer's lock limits it.
 
+## On eight cores
+
+One node of eight cores ran `bench tenant load reconnect` at full size, on a host with a load average of about 60. **It missed the row again:** commits had a p99 of 170 ms, updates 280, and other spaces 3.2 times their 14.5. A reconnect took 5.5 s.
+So more cores do not help. A second run, under a profiler and beside more compilers, fell behind for good: 62% of its posts were missed, with the space's lane 95% busy and no other thread over 14%.
+
+| Of that lane's samples | Share |
+|---|---|
+| The upkeep of indexes | 47% |
+| Within that, replacing entries. Nearly all of it is loads of totals, one `Get` at a time. | 25% |
+| The sandbox's calls, mostly the handler's load | 11% |
+| The store's rules | 6% |
+| Eviction | 5% |
+
+[Scouts](scouts.md) cannot help, since one program makes all the edits, one after another. Two steps are left, and neither was built:
+
+- No totals for whole keys, as above. That removes the second row and much of the first, but a count by a whole key then needs a scan or a build.
+- A wave's totals are known all at once, some 40 for each index. Other threads could read that list from its end while the lane reads from its start, so that the lane never waits for them. By estimate that frees a sixth of the lane, with no change of rows.
+
 ## Building
 
 One index over a million documents took 9.8 s, and two more 17.8 s, under the profiler. Without it, and with the same code for builds, they took 8.9 + 12.4 and 7.5 + 12.5 s.

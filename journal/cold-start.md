@@ -104,6 +104,8 @@ pause, would be next. The burst's thread is flat: by estimate a third guest, a f
 With stores and executors in one process, three nodes on six shared cores drained it in 2.9 s beside 3,000 events a second, whose p99 went from 26 to 37 ms, and in 2.3 s beside 200. That is one run each,
 and misses the later target of 1.5 s. The space's one lane is the limit, and its profile is flat: 20% guest, 15% executor, 14% the sandbox's host side, 11% RocksDB, 9% store, and no function over about 3%.
 
+Cold handlers have since [left the lane](scouts.md), which meets that target.
+
 ## A first event's documents
 
 A first event paid one round trip to open its space, and another for its first document. The opening now also asks for *likely reads*: the store looks up what the
