@@ -46,4 +46,7 @@ A waiting consumer polls the shards, 5 ms apart for each and at most 300. To par
 The checker's replay knows what each commit wrote. Consumers with pages from one byte to 4 MiB record what they are told, and each commit must be exactly the next, for the ids that they have had.
 The first 36 seeds found one bug: while the control group waited for a store, a first page got a final 409 in place of a 503.
 
+Later seeds found that state was given with a seq from a leap that had left no row. When that leap was rolled back, the cursor still fitted, and later seqs were lower. A leap is now logged.
+The state also passed over a space that was being restored, since the restore's end brings the reader back. But a consumer was then told that it had all, for ever if the restore was interrupted. The reading now waits there, which holds up the rest of that shard's state and no changes of other shards.
+
 In 40 seeds without scripted restores, five had a reset of everything though no store was restored. In each, an era had begun between a split and the consumer's reading of it. That is needless and safe.

@@ -74,6 +74,8 @@ export async function* pagesOf<Value>(
   options: ChangesOptions,
 ): AsyncGenerator<ChangePage<Value>> {
   const { part = "", follow = false, signal, timeoutMs = transport.timeoutMs } = options;
+  // A consumer that has lost its cursor would get the state with no reset, and keep what was deleted.
+  if (options.after === "") throw new TypeError("`after` is empty: give a cursor, or leave it out");
   let [after, waitMs] = [options.after ?? "", 0];
   for (;;) {
     const query = new URLSearchParams({

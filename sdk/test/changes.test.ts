@@ -27,6 +27,7 @@ test("a server adds a feed, reads its state, follows it from a cursor, and remov
     }
     return found;
   }
+  await assert.rejects(read({ after: "" }), TypeError);
   const [state, now] = [await read({}), await read({ after: "now" })];
   assert.deepEqual([state.values, now.values], [[2n ** 64n + 1n], []]);
 

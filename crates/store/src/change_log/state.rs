@@ -1,5 +1,6 @@
 //! Reading the present state of the spaces that a consumer has yet to be given.
 
+use tidewell_model::backup::being_restored;
 use tidewell_model::change_feed::records::{Doc, Kind, Subject, Writer};
 use tidewell_model::change_feed::{Begun, Stretch, covers};
 use tidewell_model::storage::View;
@@ -7,26 +8,32 @@ use tidewell_model::{DocId, ErrorCode, Json, Name};
 
 use super::stride::Haul;
 use crate::format::rows::DOCS;
-use crate::format::{Reader, SpacePrefix, Span};
+use crate::format::{Header, Reader, SpacePrefix, Span};
 use crate::problem::{Problem, Result};
 use crate::serve::{id_in, space_after};
 
 /// What finding a space and its header counts for.
 const SPACE_BYTES: usize = 4 << 10;
 
-/// Takes what it has read off the stretches. It gets on even if the haul is full.
-pub fn read(view: &dyn View, stretches: &mut Vec<Stretch>, haul: &mut Haul<'_>) -> Result<()> {
+pub enum Halt {
+    Full,
+    /// Before a space that is being restored.
+    Closed(Name),
+}
+
+/// Takes what it has read off the stretches. It gets on even if the haul is full. `None` at their end.
+pub fn read(view: &dyn View, stretches: &mut Vec<Stretch>, haul: &mut Haul<'_>) -> Result<Option<Halt>> {
     while let Some(stretch) = stretches.first_mut() {
-        if !read_stretch(view, stretch, haul)? {
-            break;
+        if let Some(halt) = read_stretch(view, stretch, haul)? {
+            return Ok(Some(halt));
         }
         stretches.remove(0);
     }
-    Ok(())
+    Ok(None)
 }
 
-/// True at its end.
-fn read_stretch(view: &dyn View, stretch: &mut Stretch, haul: &mut Haul<'_>) -> Result<bool> {
+fn read_stretch(view: &dyn View, stretch: &mut Stretch, haul: &mut Haul<'_>) -> Result<Option<Halt>> {
+    let mut is_first = true;
     let (begun, mut after) = stretch.begun.take().map(|it| (it.space, it.through)).unzip();
     // A client may have made it up.
     let mut next = match begun.filter(|it| it.space_hash() == stretch.range.first) {
@@ -37,33 +44,41 @@ fn read_stretch(view: &dyn View, stretch: &mut Stretch, haul: &mut Haul<'_>) -> 
         let hash = space.space_hash();
         let is_new_hash = std::mem::replace(&mut stretch.range.first, hash) < hash;
         if is_new_hash && haul.is_full() {
-            return Ok(false);
+            return Ok(Some(Halt::Full));
         }
         haul.read_bytes += SPACE_BYTES;
         if covers(haul.prefix, &space) {
             let rows = Reader { view, space: &space, prefix: &SpacePrefix::of(&space) };
-            let stopped_at =
-                read_space(rows, after.take(), stretch.resets, haul).map_err(|it| naming(&space, it))?;
+            let header = rows.header().map_err(|it| naming(&space, it))?;
+            if header.cold.life.restoring.is_some() {
+                // A stretch cannot begin between two spaces of one hash.
+                if !is_first && !is_new_hash {
+                    return Err(Problem::Refused(being_restored(&space)));
+                }
+                stretch.begun = after.map(|through| Begun { space: space.clone(), through });
+                return Ok(Some(Halt::Closed(space)));
+            }
+            let stopped_at = read_space(rows, &header, after.take(), stretch.resets, haul)
+                .map_err(|it| naming(&space, it))?;
             if let Some(through) = stopped_at {
                 stretch.begun = Some(Begun { space, through });
-                return Ok(false);
+                return Ok(Some(Halt::Full));
             }
         }
-        next = space_after(view, stretch.range, Some(&space))?;
+        (next, is_first) = (space_after(view, stretch.range, Some(&space))?, false);
     }
-    Ok(true)
+    Ok(None)
 }
 
 /// Gives the last document that it has read, if more follow.
 fn read_space(
     rows: Reader<'_>,
+    header: &Header,
     after: Option<DocId>,
     resets: bool,
     haul: &mut Haul<'_>,
 ) -> Result<Option<DocId>> {
-    let header = rows.header()?;
-    // The end of its restore is logged, and brings the reader back.
-    if header.cold.life.restoring.is_some() || header.seq == 0 {
+    if header.seq == 0 {
         return Ok(None);
     }
     let subject =

@@ -1,5 +1,6 @@
 //! Taking a consumer's track some way along a change log, within one snapshot.
 
+use tidewell_model::backup::being_restored;
 use tidewell_model::change_feed::records::{Kind, Record, Writer};
 use tidewell_model::change_feed::{Ask, Given, Position, Stride, Track, covers};
 use tidewell_model::era::Era;
@@ -7,9 +8,10 @@ use tidewell_model::ids::hash_of_name;
 use tidewell_model::storage::{HashRange, Scan, Table, View};
 use tidewell_model::{Leadership, SpaceHash, mark};
 
-use super::{Head, Preamble, row_key, state};
+use super::state::{self, Halt};
+use super::{Head, Preamble, row_key};
 use crate::format::{check_format, decode_start};
-use crate::problem::Result;
+use crate::problem::{Problem, Result};
 
 /// For each byte that a stride may weigh, it passes over so many that its consumer does not want.
 const PASSED_PER_WEIGHT: usize = 16;
@@ -95,8 +97,13 @@ pub fn take_stride(view: &dyn View, ask: &Ask, shard: HashRange, era: Era) -> Re
         Stop::AtTheEnd | Stop::Full => (track.position, track.era) = (Some(position), Some(era)),
     }
     // The asker bounds how many of its tracks are in the middle of a space, so it must expect that of this one.
-    if stop == Stop::AtTheEnd && !ask.track.stretches.is_empty() {
-        state::read(view, &mut track.stretches, &mut haul)?;
+    if stop == Stop::AtTheEnd
+        && !ask.track.stretches.is_empty()
+        && let Some(Halt::Closed(space)) = state::read(view, &mut track.stretches, &mut haul)?
+        && haul.records.is_empty()
+        && upper.is_empty()
+    {
+        return Err(Problem::Refused(being_restored(&space)));
     }
     let is_current = stop == Stop::AtTheEnd && track.stretches.is_empty();
     let tracks = [(track, is_current)].into_iter().chain(upper.into_iter().map(|it| (it, false))).collect();

@@ -39,7 +39,7 @@ fn stride(world: &mut World, track: &mut Track) -> Option<Vec<String>> {
     let Message::Reply { result: Ok(Response::Changes(stride)), .. } =
         serve(job, &world.disk, world.now).message
     else {
-        panic!("the read has failed");
+        return Some(vec!["Refused".into()]);
     };
     let Stride::Taken { records, mut tracks, .. } = *stride else { return None };
     *track = tracks.remove(0).0;
@@ -84,7 +84,7 @@ fn a_consumer_that_has_been_shown_a_seq_which_was_rolled_back_begins_again() {
 }
 
 #[test]
-fn a_space_that_is_restored_while_its_state_is_being_read_comes_again_once_it_is_open() {
+fn a_space_that_is_restored_while_its_state_is_being_read_is_waited_for_and_comes_again() {
     let (world, track) = (&mut world(), &mut Track::unread(HashRange::ALL, None, false));
     ["a", "b", "c"].into_iter().for_each(|id| _ = world.put("t-1", id, "1"));
     assert_eq!(strides(world, track, 1), "State [a]");
@@ -92,7 +92,9 @@ fn a_space_that_is_restored_while_its_state_is_being_read_comes_again_once_it_is
     step(world, PutBack::Close);
     let documents = vec![("b".parse().unwrap(), tidewell_model::Json::NULL)];
     step(world, PutBack::Documents { after: None, documents, is_last: true });
-    assert_eq!(strides(world, track, 10), "");
+    let late = &mut Track::unread(HashRange::ALL, None, false);
+    assert_eq!([strides(world, track, 1), strides(world, late, 1)], ["Refused"; 2]);
     step(world, PutBack::Open);
     assert_eq!(strides(world, track, 10), "Reset [], State [b]");
+    assert_eq!(strides(world, late, 10), "State [b]");
 }
