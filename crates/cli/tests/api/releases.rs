@@ -359,6 +359,17 @@ fn a_dry_run_names_the_events_and_timers_that_would_lose_their_handler() {
 }
 
 #[test]
+fn a_dry_run_names_the_requests_whose_reply_or_parts_would_lose_their_handler() {
+    let server = Server::start(vec!["503 Busy".into(); 100]);
+    let home = Space::on(Arc::new(cluster_that_may_reach(&server)), "t");
+    let call = "on: { call(ctx, url) { ctx.request(url, { replyTo: 'end', streamTo: 'part' }) }, end() {}, part() {} }";
+    release(&home, json!({ "p": { "source": source(call) } }));
+    tenant(&home, 0).run("call", json!(server.url()));
+    let found = begin(&home, json!({ "programs": { "p": { "source": source("on: {}") } }, "dryRun": true }));
+    assert_eq!(each(&found["stranded"], "stream"), json!(["end", "part"]));
+}
+
+#[test]
 fn a_release_builds_its_indexes_and_starts_its_schedules_in_spaces_that_nobody_calls() {
     let home = Space::new();
     let space = &tenants(&home, 1)[0];

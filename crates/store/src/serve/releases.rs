@@ -119,10 +119,10 @@ impl Snapshot<'_> {
         }
         if header.cold.http.requests > 0 {
             is_partial |= self.search(&REQUESTS, &all, |PendingRequest { program, request, .. }| {
-                request
-                    .reply_to
-                    .iter()
-                    .for_each(|it| search.look_at(Work::Reply, &program, &it.stream, false));
+                for stream in request.reply_to.iter().map(|it| &it.stream).chain(&request.policy().stream_to)
+                {
+                    search.look_at(Work::Reply, &program, stream, false);
+                }
             })?;
         }
         let stranded = |((kind, program, stream), count)| Stranded { kind, program, stream, count };
