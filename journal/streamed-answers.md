@@ -17,6 +17,9 @@ The places for large answers did not fit: they are 32 for a host, and an answer 
 
 Only the leadership that has started an attempt takes its parts or its end. Another could not tell whether it had missed one, so the answer starts over.
 
+At first a stream went on whatever became of its program. A tester paused one, and got ten failures a second, and then a reply of 200 although no part had been handled. Taking its rights away did not stop it either.
+Now each part looks at its program's version, and after a change the request is judged again. Bytes that are not text gave U+FFFD in silence, and now give an error.
+
 ## Secrets across parts
 
 Nearly every request to a model has a secret, so holding text back must be rare.

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use tidewell_lab::local::LocalCluster;
 
 use crate::backups::{back_up, run, small};
-use crate::support::{Space, assert_contains, each, eventually, options, stdout};
+use crate::support::{Space, assert_contains, each, eventually, options, source, stdout};
 
 /// Of long texts it keeps the length and a digest.
 const READER: &str = "on: {
@@ -150,7 +150,9 @@ fn only_a_success_is_streamed_and_one_that_breaks_off_starts_over() {
             "/corrupt" | "/empty" => "200 OK\r\ncontent-encoding: gzip",
             _ => "200 OK",
         })?;
-        if path != "/empty" {
+        if path == "/image" {
+            answer.write_all(b"\x89PNG")?;
+        } else if path != "/empty" {
             write!(answer, "attempt number {number}")?;
         }
         if path == "/never" || number == 0 { Ok(()) } else { answer.end() }
@@ -169,6 +171,7 @@ fn only_a_success_is_streamed_and_one_that_breaks_off_starts_over() {
         json!([2, true, "attempt number 4"])
     );
     assert_eq!(ask("empty")["status"], 200);
+    assert_contains(&ask("image")["error"]["message"], "not text in UTF-8");
     assert_contains(&ask("br")["error"]["message"], "br, which cannot be streamed");
     assert_contains(&ask("corrupt")["error"]["message"], "cannot be decompressed");
 }
@@ -208,6 +211,39 @@ fn a_cancel_closes_the_connection() {
     let reply = &space.wait_for_items("replies", 1)[0];
     assert_eq!(json!([reply["error"]["code"], reply["mayHaveArrived"]]), json!(["cancelled", true]));
     eventually("the connection to close", || (closed.load(SeqCst) == 1).then_some(()));
+}
+
+#[test]
+fn a_stream_ends_once_its_program_loses_its_right_or_can_take_no_parts() {
+    let closed = Arc::new(AtomicUsize::new(0));
+    let count = closed.clone();
+    let (space, url) = reader_of(move |_, _, answer| {
+        answer.head("200 OK")?;
+        while answer.write_all(b"on and on").is_ok() {
+            sleep(Duration::from_millis(20));
+        }
+        count.fetch_add(1, SeqCst);
+        Ok(())
+    });
+    let renamed = source(&READER.replace("_part(", "_piece("));
+    for (change, code) in [
+        (json!({ "paused": true }), "paused"),
+        (json!({ "source": renamed }), "no_handler"),
+        (json!({ "can": ["read", "write"] }), "forbidden"),
+        (Value::Null, "undeliverable"),
+    ] {
+        let space = Space::on(space.cluster.clone(), &code.replace('_', "-"));
+        space.deploy("p", READER);
+        space.run("ask", json!({ "url": url }));
+        wait_for_text(&space, "on and on");
+        if change.is_null() { space.delete("programs/p") } else { space.send("PUT programs/p", change) }
+            .is(200);
+        eventually("the connection to close", || (closed.swap(0, SeqCst) == 1).then_some(()));
+        space.wait_until_drained();
+        let failures = space.get("failures").is(200)["failures"].take();
+        let request = failures.as_array().unwrap().iter().find(|it| it["payload"]["url"].is_string());
+        assert_eq!(request.unwrap()["error"]["code"], code, "{failures}");
+    }
 }
 
 #[test]

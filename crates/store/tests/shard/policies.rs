@@ -31,7 +31,7 @@ fn keyed(key: &str, policy: Policy) -> Effect {
 }
 
 fn streamed() -> Effect {
-    keyed("s", Policy { stream_to: Some(name("part")), ..Policy::default() })
+    keyed("s", Policy { stream_to: Some(name("add")), ..Policy::default() })
 }
 
 fn cancel(key: &str) -> Effect {
@@ -336,7 +336,7 @@ fn a_part_waits_until_the_one_before_has_been_handled() {
     let first = world.handle_next("a", Ok(json("1")), Vec::new());
     assert_eq!(
         (&*first.stream, &*first.payload.to_string()),
-        ("part", r#"{"context":7,"attempt":1,"text":"one"}"#)
+        ("add", r#"{"context":7,"attempt":1,"text":"one"}"#)
     );
     world.pass(1_000);
     assert!(may_go_on(world, &job));
@@ -384,4 +384,28 @@ fn nothing_is_streamed_that_could_quote_a_secret_which_a_restore_has_lost() {
     assert!(!world.http[0].ticket.streams(200));
     serve(world, 10, 200);
     assert_eq!(told(world)[0]["withheld"], true);
+}
+
+#[test]
+fn a_removed_programs_request_is_not_streamed_nor_is_the_retry_of_its_failure() {
+    let world =
+        &mut making(vec![streamed(), with(Policy { stream_to: Some(name("add")), ..Policy::default() })]);
+    let [cut, failing] = std::mem::take(&mut world.http).try_into().unwrap();
+    world.ok("a", Request::RemoveProgram(name("p")));
+    assert!(!part(world, &cut, "one"));
+    end_stream(world, cut);
+    answer(world, failing, 503);
+    let [failure] = world.failures("a").try_into().unwrap();
+    world.install("a");
+    world.ok("a", Request::RetryFailure(failure.id));
+    world.pass(1_000);
+    assert_eq!(Vec::from_iter(world.http.iter().map(|job| job.ticket.is_streamed)), [false, false]);
+}
+
+#[test]
+fn the_end_of_an_attempt_lets_the_next_through_without_a_tick() {
+    let world = &mut making(vec![with(limit(None, Some(1))); 2]);
+    let first = world.http.remove(0);
+    answer(world, first, 200);
+    assert_eq!(world.http.len(), 1);
 }

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use encoding_rs::Decoder;
+use encoding_rs::{Decoder, DecoderResult};
 use flate2::write::MultiGzDecoder;
 use http::Response;
 use hyper::body::Incoming;
@@ -49,31 +49,37 @@ impl Reader<'_> {
                     .filter(|_| !self.is_empty)
                     .map_or(Ok(()), MultiGzDecoder::try_finish)
                     .map_err(corrupt)?;
-                decode(&mut self.decoder, &[], text, true);
+                decode(&mut self.decoder, &[], text, true)?;
                 return Err(HttpBody::Streamed);
             };
             self.is_empty &= chunk.is_empty();
             self.unread = chunk;
         }
         let Some(gzip) = &mut self.gzip else {
-            decode(&mut self.decoder, &std::mem::take(&mut self.unread), text, false);
-            return Ok(());
+            return decode(&mut self.decoder, &std::mem::take(&mut self.unread), text, false);
         };
         // One call unpacks some tens of KiB at most.
         self.unread.advance(gzip.write(&self.unread).map_err(corrupt)?);
         gzip.flush().map_err(corrupt)?;
-        decode(&mut self.decoder, &std::mem::take(gzip.get_mut()), text, false);
+        decode(&mut self.decoder, &std::mem::take(gzip.get_mut()), text, false)?;
         tokio::task::consume_budget().await;
         Ok(())
     }
 }
 
 /// The decoder keeps the start of a character that is cut off.
-fn decode(decoder: &mut Decoder, bytes: &[u8], text: &mut String, is_last: bool) {
+fn decode(decoder: &mut Decoder, bytes: &[u8], text: &mut String, is_last: bool) -> Result<(), HttpBody> {
     let mut decoded =
         String::with_capacity(decoder.max_utf8_buffer_length(bytes.len()).expect("it is a chunk"));
-    _ = decoder.decode_to_string(bytes, &mut decoded, is_last);
+    let (result, _) = decoder.decode_to_string_without_replacement(bytes, &mut decoded, is_last);
     *text += &decoded;
+    if result == DecoderResult::InputEmpty {
+        return Ok(());
+    }
+    Err(HttpBody::Unusable(format!(
+        "that is not text in {}, and only text can be streamed",
+        decoder.encoding().name()
+    )))
 }
 
 impl Requester {

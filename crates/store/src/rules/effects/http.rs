@@ -229,7 +229,7 @@ impl Edit<'_, part::Requests> {
         }
         match self.prepare(host, key, &pending, attempts) {
             Ok(Ok(job)) => {
-                let sink = Sink::of(key.1, &pending, job.ticket.attempt).map(Box::new);
+                let sink = Sink::of(key, &pending, job.ticket.attempt).map(Box::new);
                 Ok(Started::Attempt(job.into(), sink))
             }
             Ok(Err(forbidden)) => self.fail_request(key, pending, forbidden).map(not),
@@ -284,6 +284,11 @@ impl Edit<'_, part::Requests> {
         }
         let (secrets, has_reply) =
             (self.secrets().record_carried(key.1, secrets)?, request.reply_to.is_some());
+        // A removed program's answer is listed whole, and the retry of its failure has no reply.
+        let is_streamed = request.policy().stream_to.is_some()
+            && has_reply
+            && !self.is_withheld(key, pending)
+            && !self.is_orphan(key, pending)?;
         let ticket = HttpTicket {
             space: self.space().clone(),
             host,
@@ -291,7 +296,7 @@ impl Edit<'_, part::Requests> {
             attempt: self.begin_attempt(key.1, pending, attempts),
             has_reply,
             is_limited: request.policy().limit.is_some(),
-            is_streamed: request.policy().stream_to.is_some() && !self.is_withheld(key, pending),
+            is_streamed,
             secrets,
         };
         let (method, body) = (request.method.clone(), request.body.clone());
@@ -308,7 +313,11 @@ impl Edit<'_, part::Requests> {
     }
 
     /// Judges each attempt by the rights that its program has now. False if that is not confined.
-    fn is_granted(&mut self, key: RequestKey, pending: &PendingRequest) -> Result<Permitted<bool>> {
+    pub(super) fn is_granted(
+        &mut self,
+        key: RequestKey,
+        pending: &PendingRequest,
+    ) -> Result<Permitted<bool>> {
         let PendingRequest { program, request, .. } = pending;
         if self.is_orphan(key, pending)? {
             let message = format!("the program {program:?} was removed, and its rights with it");
@@ -339,13 +348,9 @@ impl Edit<'_, part::Requests> {
 
     /// Whether its program has been removed, even if another has taken the name since.
     pub(super) fn is_orphan(&mut self, key: RequestKey, pending: &PendingRequest) -> Result<bool> {
-        self.has_been_removed(&pending.program, pending.queued_at.max(key.1))
-    }
-
-    pub(super) fn has_been_removed(&mut self, program: &Name, since: Seq) -> Result<bool> {
-        match self.program(program) {
+        match self.program(&pending.program) {
             Err(Problem::Malformed(_)) => Ok(false),
-            row => Ok(row?.is_none_or(|row| row.since > since)),
+            row => Ok(row?.is_none_or(|row| row.since > pending.queued_at.max(key.1))),
         }
     }
 
@@ -370,7 +375,7 @@ impl Edit<'_, part::Requests> {
         self.fail_request(key, pending, EventError::new(EventErrorCode::Undeliverable, cause))
     }
 
-    fn fail_request(
+    pub(super) fn fail_request(
         &mut self,
         key: RequestKey,
         mut pending: PendingRequest,

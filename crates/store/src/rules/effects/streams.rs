@@ -2,48 +2,49 @@
 
 use serde::Serialize;
 use tidewell_model::hops::Hops;
-use tidewell_model::{Cause, Json, Name, Seq, mark};
+use tidewell_model::{Cause, EventError, EventErrorCode, Json, Name, Seq, mark};
 
 use super::responses::Told;
-use crate::format::rows::{ATTEMPTS, PendingRequest};
+use crate::format::rows::{ATTEMPTS, PendingRequest, REQUESTS, RequestKey};
 use crate::part;
-use crate::problem::Result;
+use crate::problem::{Result, absent_if_malformed};
 use crate::rules::{Edit, Growth};
 
 /// Where an attempt's parts go. It spares each part a read of the request's row, which holds its body.
 #[derive(Debug)]
 pub struct Sink {
-    seq: Seq,
+    key: RequestKey,
     attempt: u32,
     program: Name,
     stream: Name,
     context: Option<Json>,
     hops: Hops,
     cause: Cause,
-    made_at: Seq,
+    /// The version of its program that was last found to take the parts.
+    judged: Option<Seq>,
     /// That of the last part.
     pub last_event: Option<Seq>,
 }
 
 impl Sink {
-    pub(super) fn of(seq: Seq, pending: &PendingRequest, attempt: u32) -> Option<Self> {
+    pub(super) fn of(key: RequestKey, pending: &PendingRequest, attempt: u32) -> Option<Self> {
         Some(Self {
-            seq,
+            key,
             attempt,
             program: pending.program.clone(),
             stream: pending.request.policy().stream_to.clone()?,
             context: pending.request.reply_to.as_ref()?.context.clone(),
             hops: pending.hops,
             cause: pending.cause.clone(),
-            made_at: pending.queued_at.max(seq),
+            judged: None,
             last_event: None,
         })
     }
 }
 
 pub enum PartFate {
-    /// As the event with this seq, unless its program has been removed.
-    Taken(Option<Seq>),
+    /// As the event with this seq.
+    Taken(Seq),
     /// For its program to handle the last part, or for room.
     Waits,
     /// Its request has ended.
@@ -51,7 +52,7 @@ pub enum PartFate {
 }
 
 impl Edit<'_, part::Requests> {
-    pub fn take_part(&mut self, sink: &Sink, text: &str) -> Result<PartFate> {
+    pub fn take_part(&mut self, sink: &mut Sink, text: &str) -> Result<PartFate> {
         #[derive(Serialize)]
         struct Part<'a> {
             #[serde(skip_serializing_if = "Option::is_none")]
@@ -59,12 +60,12 @@ impl Edit<'_, part::Requests> {
             attempt: u32,
             text: &'a str,
         }
-        let attempts = crate::problem::absent_if_malformed(self.stored.get(&ATTEMPTS, &sink.seq))?;
-        if self.header.is_being_deleted() || attempts.is_none_or(|it| it.begun != sink.attempt) {
+        let attempts = absent_if_malformed(self.stored.get(&ATTEMPTS, &sink.key.1))?;
+        if self.header.is_being_deleted()
+            || attempts.is_none_or(|it| it.begun != sink.attempt)
+            || self.ends_for_its_program(sink)?
+        {
             return Ok(PartFate::Unwanted);
-        }
-        if self.has_been_removed(&sink.program, sink.made_at)? {
-            return Ok(PartFate::Taken(None));
         }
         if sink.last_event.map_or(Ok(None), |seq| self.stored_event(seq))?.is_some()
             || !self.quota().has_room_for(Growth::Arrival)?
@@ -78,6 +79,37 @@ impl Edit<'_, part::Requests> {
         let event =
             self.event_of(Told { program, stream, payload, hops: sink.hops, cause: sink.cause.clone() });
         let seq = event.seq;
-        self.queue().accept(event).map(|()| PartFate::Taken(Some(seq)))
+        self.queue().accept(event).map(|()| PartFate::Taken(seq))
+    }
+
+    /// Fails the request, and gives true, if its program can take no more parts or has lost the right to them.
+    fn ends_for_its_program(&mut self, sink: &mut Sink) -> Result<bool> {
+        let row = self.program(&sink.program)?;
+        let version = row.as_ref().map(|row| row.version);
+        if version.is_some() && version == sink.judged {
+            return Ok(false);
+        }
+        let Some(pending) = self.stored.get(&REQUESTS, &sink.key)? else { return Ok(true) };
+        let is_orphan = self.is_orphan(sink.key, &pending)?;
+        let (code, what) = match row.filter(|_| !is_orphan) {
+            None => (EventErrorCode::Undeliverable, "was removed".into()),
+            Some(row) if row.program.bounds.is_paused => (EventErrorCode::Paused, "was paused".into()),
+            Some(row) if !row.program.manifest.streams.contains(&sink.stream) => {
+                (EventErrorCode::NoHandler, format!("had no stream {:?}", sink.stream))
+            }
+            Some(_) => match self.is_granted(sink.key, &pending) {
+                Ok(Ok(_)) => {
+                    sink.judged = version;
+                    return Ok(false);
+                }
+                Ok(Err(forbidden)) => return self.fail_request(sink.key, pending, forbidden).map(|()| true),
+                Err(problem) => {
+                    return self.give_up_unless_disk_failed(sink.key, pending, problem).map(|()| true);
+                }
+            },
+        };
+        let message =
+            format!("the program {:?} {what} while its request's answer was streamed", sink.program);
+        self.fail_request(sink.key, pending, EventError::new(code, message)).map(|()| true)
     }
 }

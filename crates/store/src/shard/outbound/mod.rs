@@ -200,11 +200,15 @@ impl Shard {
             let Some(space) = self.outbound.agenda.first_due(context.now.mono) else { break };
             self.line_up_requests(context, &space);
         }
+        self.start_turns(context, TURNS_PER_TICK);
+    }
+
+    fn start_turns(&mut self, context: &mut Context<'_>, most: usize) {
         while let Some((space, due)) = self.outbound.limits.next_through(self.outbound.pace(context.now)) {
             self.outbound.lines.join(&space, due);
         }
         let full_at = self.written_bytes + WRITTEN_PER_TICK;
-        for _ in 0..TURNS_PER_TICK {
+        for _ in 0..most {
             if self.written_bytes >= full_at {
                 break;
             }
@@ -298,6 +302,7 @@ impl Shard {
         let finished = self.chore(context, space, |edit| {
             Ok((edit.requests().finish_request(answer)?, edit.gathered.dozing_request))
         });
+        let frees_a_limit = due.as_ref().is_some_and(|due| due.limit.is_some());
         match (finished, due) {
             (Some((false, _)), Some(due)) => self.outbound.line_up(space, due),
             (Some((false, _)) | None, _) => self.outbound.on_queued(space, attempt.key),
@@ -308,5 +313,9 @@ impl Shard {
             (Some((true, _)), _) => {}
         }
         self.outbound.agenda.set(space, Some(now.mono));
+        // The next attempt then shares this answer's commit, where a tick would come 10 ms later.
+        if frees_a_limit && now.mono >= self.outbound.paused_until {
+            self.start_turns(context, 1);
+        }
     }
 }

@@ -54,7 +54,7 @@ impl Shard {
         {
             match self.bring_events(context, &space, |edit| edit.requests().take_part(sink, &text)) {
                 Some(PartFate::Taken(event)) => {
-                    sink.last_event = event;
+                    sink.last_event = Some(event);
                     context.out.held.push(HttpOrder::GoOn(attempt).into());
                 }
                 Some(PartFate::Unwanted) => context.out.held.push(HttpOrder::Stop(attempt).into()),
