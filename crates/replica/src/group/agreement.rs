@@ -151,6 +151,8 @@ pub(super) struct Agreement {
     kept: VecDeque<Append>,
     kept_term: u64,
     asked_all_at: Millis,
+    /// How long entries have lately waited for their witnesses.
+    usual_wait: Millis,
 }
 
 impl<T> Group<T> {
@@ -191,11 +193,12 @@ impl<T> Group<T> {
         let (Leadership { echoes, followers, .. }, now) = (self.leadership.as_ref()?, context.clocks.steady);
         let Unagreed { index, claim, proposed_at } = *self.agreement.unagreed.front()?;
         let (beat, patience) = (context.config.heartbeat_ms, context.config.election_ms);
+        // A saturated machine hears all answers late, and each question would make it later. For referees the pauses also double.
+        let pause = (2 * self.agreement.usual_wait).min(2 * patience / 3).max(beat);
         let mut asked =
-            BTreeSet::from_iter(followers.iter().map(|it| it.node).filter(|_| now >= proposed_at + beat));
-        // For referees the pauses double, since a saturated machine hears all answers late.
+            BTreeSet::from_iter(followers.iter().map(|it| it.node).filter(|_| now >= proposed_at + pause));
         let waited = self.agreement.asked_all_at.saturating_sub(proposed_at);
-        if claim.needs_referees && now >= proposed_at + (2 * waited).max(beat).min(waited + patience) {
+        if claim.needs_referees && now >= proposed_at + (2 * waited).max(pause).min(waited + patience) {
             self.agreement.asked_all_at = now;
             asked.extend(context.referees.at_hand.iter());
         }
@@ -367,7 +370,9 @@ impl<T> Group<T> {
             .front()
             .is_some_and(|it| it.index <= acknowledged || self.is_agreed(context, it))
         {
-            self.agreement.unagreed.pop_front();
+            let Agreement { unagreed, usual_wait, .. } = &mut self.agreement;
+            let waited = unagreed.pop_front().map_or(0, |it| context.clocks.steady - it.proposed_at);
+            *usual_wait = (3 * *usual_wait + waited) / 4;
         }
         let count = (self.agreed_index() - stored) as usize;
         if count > 0 {

@@ -49,7 +49,11 @@ impl<T> Group<T> {
                 .deadlines
                 .iter_mut()
                 .for_each(|it| it.at = context.now + context.config.spare_delay_ms());
-            let spares = leadership.followers.iter().filter(|it| it.was_spared.take());
+            // A spare that is a heartbeat behind is late itself, or this machine is. A further packet would add to that.
+            let spares = leadership
+                .followers
+                .iter()
+                .filter(|it| it.lag <= context.config.heartbeat_ms && it.was_spared.take());
             spares.for_each(|it| context.peers.send(it.node, self.id, &Message::CallIn));
         }
     }
