@@ -62,6 +62,10 @@ pub(super) fn handovers(subject: &Subject, fleet: &Fleet) -> Vec<Wish> {
 /// too much for any of them, a hot one is split where its load divides. That goes on until a hot space is alone.
 pub(super) fn relocation<'a>(led: &[Subject<'a>], fleet: &Fleet, shards: u64) -> Option<(Subject<'a>, Wish)> {
     let mut takers = Vec::from_iter(fleet.open().filter(|it| is_willing(it)));
+    // Then the whole cluster is too small, and its few calm stores are so by chance. Copies and more shards would add to the work.
+    if 2 * (takers.len() as u64) < fleet.open_stores() {
+        return None;
+    }
     takers.sort_by(|a, b| a.condition.busy.total_cmp(&b.condition.busy));
     takers.truncate(TAKERS_TRIED);
     let sound = || led.iter().filter(|it| it.is_sound(fleet));
