@@ -11,6 +11,9 @@ type Hop = Record<"startedAt" | "finishedAt" | "attempt", number | null> &
     space: string;
     status: keyof typeof TONES;
     waits: Record<string, number> | null;
+    timers: { to: string; dueAt: number }[];
+    attempts: { startedAt: number; finishedAt: number; status: number | null }[];
+    omittedReplies: number;
   };
 type Chain = { hops: Hop[]; truncated: boolean; unreachable: string[] };
 
@@ -37,10 +40,22 @@ function draw({ hops, truncated, unreachable }: Chain) {
     startedAt,
     finishedAt,
     waits,
+    timers,
+    attempts,
+    omittedReplies,
   }: Hop) => {
     const parts = Object.entries(WAITS).flatMap(([key, name]) =>
       waits?.[key] ? `${name} ${duration(waits[key])}` : [],
     );
+    const details = [
+      parts.join(", "),
+      ...attempts.map(
+        (it) =>
+          `attempt at +${duration(it.startedAt - start)}: ${it.status ?? "no answer"} after ${duration(it.finishedAt - it.startedAt)}`,
+      ),
+      ...timers.map((it) => `timer for ${it.to}, set for +${duration(it.dueAt - start)}`),
+      omittedReplies > 0 && `${omittedReplies} more replies`,
+    ];
     const hasEnded = startedAt !== null && finishedAt !== null;
     const bar =
       hasEnded && svg("rect", { x: x(startedAt), width: 2 + x(finishedAt) - x(startedAt), height: 10 });
@@ -60,13 +75,13 @@ function draw({ hops, truncated, unreachable }: Chain) {
           hasEnded && `, took ${duration(finishedAt - startedAt)}`,
         ),
       ),
-      parts.join(", "),
-      node ?? "",
+      group(...details.map((text) => group(text))),
+      muted(node ?? ""),
     );
   };
   const isForgotten = (hop: Hop) => hop.finishedAt === null && !["pending", "hidden"].includes(hop.status);
   return group(
-    table(["Hop", "Status", "Time", "Spent in", "Node"], hops.map(cells), ""),
+    table(["Hop", "Status", "Time", "Details", "Node"], hops.map(cells), ""),
     hops.some(isForgotten) &&
       note("No node remembers the runs that have no times, so some of what they led to may be missing."),
     unreachable.length > 0 &&

@@ -193,7 +193,7 @@ paths:
                     description: The event itself comes first, and each hop before all that it has led to
                     items:
                       type: object
-                      required: [id, depth, space, status, timers, attempts]
+                      required: [id, depth, space, status, timers, omittedReplies, attempts]
                       properties:
                         id: { type: string }
                         parent: { type: [string, "null"] }
@@ -216,8 +216,10 @@ paths:
                             loadMs: { type: integer, format: int64 }
                             cpuMs: { type: number }
                             commitMs: { type: integer, format: int64 }
+                        omittedReplies: { type: integer, format: int64, description: "Beyond ten to one stream, replies that have led to nothing are only counted" }
                         timers:
                           type: array
+                          description: Those that are not known to have fired
                           items: { type: object, properties: { to: { type: string }, dueAt: { type: integer, format: int64 } } }
                         attempts:
                           type: array

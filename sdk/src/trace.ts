@@ -21,6 +21,7 @@ export interface TraceHop {
   to: string | null;
   /** A `hidden` hop is in a space that the token is not for. A request that has ended is `done` if it got a status below 400. */
   status: "done" | "failed" | "pending" | "hidden" | "unknown";
+  /** An event's. For a request, see `attempts`. */
   error: EventError["code"] | null;
   attempt: number | null;
   /** The one that led its space. */
@@ -29,8 +30,10 @@ export interface TraceHop {
   finishedAt: number | null;
   /** `loadMs` and `cpuMs` are part of `queueMs` if another node has run the handler. */
   waits: { arrivalMs?: number; queueMs: number; loadMs?: number; cpuMs?: number; commitMs: number } | null;
-  /** Those that its run has set, even if they were cancelled later. */
+  /** Those that its run has set, and that are not known to have fired. They may have been cancelled. */
   timers: { to: string; dueAt: number }[];
-  /** A request's. `status` is `null` if no answer came. */
+  /** Beyond ten to one stream, replies that have led to nothing are only counted. */
+  omittedReplies: number;
+  /** A request's that have ended. `status` is `null` if no answer came. */
   attempts: { startedAt: number; finishedAt: number; status: number | null }[];
 }

@@ -52,6 +52,7 @@ struct Hop {
     finished_at: Option<UnixMs>,
     waits: Option<Waits>,
     timers: Vec<Timer>,
+    omitted_replies: usize,
     attempts: Vec<Attempt>,
 }
 
@@ -164,8 +165,14 @@ impl Hop {
         let timers = self
             .timers
             .iter()
-            .map(|it| detail(format!("timer {}", it.to), ["due".into(), at(it.due_at), String::new()]));
-        [own].into_iter().chain(attempts).chain(timers).collect()
+            .map(|it| detail(format!("timer {}", it.to), ["set".into(), at(it.due_at), String::new()]));
+        let omitted = (self.omitted_replies > 0).then(|| {
+            detail(
+                format!("{} more replies", self.omitted_replies),
+                ["done".into(), String::new(), String::new()],
+            )
+        });
+        [own].into_iter().chain(attempts).chain(timers).chain(omitted).collect()
     }
 }
 

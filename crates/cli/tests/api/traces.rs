@@ -15,7 +15,7 @@ const RELAY: &str = "function step(ctx, { next, to, options, write, url, fail, r
     if (read) ctx.get(read);
     if (to) for (let n = 0; n < (fan ?? 1); n++) ctx.send(to, next ?? {}, options ?? {});
     if (write) ctx.set(write, next);
-    if (url) ctx.request(url, { replyTo: '_got', context: next });
+    if (url) for (let n = 0; n < (fan ?? 1); n++) ctx.request(url, { replyTo: '_got', context: next });
 }
 export default {
     on: { step, _got: (ctx, { context }) => step(ctx, context ?? {}) },
@@ -84,7 +84,7 @@ fn a_chain_is_shown_forwards_with_its_slow_hop_and_the_reason() {
         (&json!(id), &json!(id), &json!("handler_threw"))
     );
     assert!(ms(&hops[1]["waits"]["loadMs"]) >= 690.0, "{}", hops[1]);
-    assert_eq!(hops[1]["timers"][0]["to"], "c/p/step");
+    assert_eq!(hops[1]["timers"], json!([]), "it has become the next hop");
     assert!(ms(&hops[2]["startedAt"]) - ms(&hops[1]["startedAt"]) >= 1_490.0, "{hops}");
     assert_eq!(
         (each(&hops[4]["attempts"], "status"), &hops[4]["to"]),
@@ -101,7 +101,7 @@ fn a_chain_is_shown_forwards_with_its_slow_hop_and_the_reason() {
 
     let printed = stdout(&a.command(&["trace", &id]).output().unwrap());
     println!("{printed}");
-    for part in ["post a/p/step", "\n  send b/p/step", "loads ", "timer c/p/step", "503", "handler_threw"] {
+    for part in ["post a/p/step", "\n  send b/p/step", "loads ", "503", "handler_threw"] {
         assert_contains(&printed, part);
     }
     assert!(!format!("{printed}{hops}").contains("hunter2"));
@@ -153,7 +153,7 @@ fn what_a_restart_has_forgotten_is_said_to_be_and_the_rest_of_its_chain_is_still
     let [a, b] = relays("", ["a", "b"]);
     let later = json!({ "to": "a/p/step", "options": { "delayMs": 8_000 } });
     let id = begin(&a, &[], json!([{ "to": "b/p/step" }, later, {}]));
-    hops_once(&a, &id, json!(["done", "done"]));
+    assert_eq!(hops_once(&a, &id, json!(["done", "done"]))[1]["timers"][0]["to"], "a/p/step");
     drop(b);
     let mut cluster = a.into_cluster();
     cluster.kill_all().unwrap();
@@ -212,4 +212,20 @@ fn a_request_is_pending_between_its_attempts_and_so_is_an_event_that_waits() {
         statuses.len() == 4 && statuses.iter().all(|(is_request, has_failed)| is_request == has_failed),
         "{hops:?}"
     );
+}
+
+#[test]
+fn many_like_replies_are_counted_unless_they_have_failed_or_led_on() {
+    let server = Server::start(vec!["200 OK".into()]);
+    let [a] = relays(&format!("--allow-host {}", server.address), ["a"]);
+    for (next, hops, omitted) in
+        [(json!({}), 23, 2), (json!({ "fail": true }), 25, 0), (json!({ "to": "p/step" }), 37, 0)]
+    {
+        let id = begin(&a, &[], json!([{ "url": server.url(), "fan": 12 }, next]));
+        eventually("the replies", || {
+            let all = trace(&a, &id)["hops"].as_array().cloned()?;
+            let have_ended = all.iter().all(|it| it["status"] != "pending");
+            (have_ended && all.len() == hops && all[0]["omittedReplies"] == omitted).then_some(())
+        });
+    }
 }

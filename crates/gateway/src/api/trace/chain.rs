@@ -9,6 +9,9 @@ use tidewell_model::{ErrorCode, EventErrorCode, Millis, Name, NodeId, Text, Unix
 
 use super::Lookup;
 
+/// Of one event's replies to one stream that have led to nothing, such as the parts of an answer.
+const MOST_LIKE_REPLIES: usize = 10;
+
 pub struct Chain {
     first: EventId,
     links: BTreeMap<EventId, Link>,
@@ -52,7 +55,9 @@ pub struct Hop {
     started_at: Option<UnixMs>,
     finished_at: Option<UnixMs>,
     waits: Option<HopWaits>,
+    /// Those that are not known to have fired.
     timers: Vec<Timer>,
+    omitted_replies: usize,
     attempts: Vec<Attempt>,
 }
 
@@ -88,6 +93,23 @@ impl Link {
 
     fn is_request(&self) -> bool {
         self.has(|fact| matches!(fact, Fact::Requested | Fact::Attempted(_) | Fact::Settled))
+    }
+
+    /// Removes the one that it has been sent by, if any.
+    fn take_its_timer(&self, timers: &mut Vec<Timer>) {
+        let sent = self.steps.iter().find(|it| !timers.is_empty() && it.step.fact == Fact::Sent(Kind::Send));
+        let Some(Noted { step, .. }) = sent else { return };
+        let to = format!("{}/{}/{}", step.id.space(), step.program, step.stream);
+        if let Some(at) = timers.iter().position(|timer| timer.to == to && timer.due_at <= step.at) {
+            timers.remove(at);
+        }
+    }
+
+    /// Its stream, if it is a reply that was handled, and has set no timer.
+    fn plain_reply_to(&self) -> Option<&Text> {
+        let last = &self.steps.last()?.step;
+        matches!(&last.fact, Fact::Ran(run) if run.kind == Kind::Reply && run.error.is_none())
+            .then_some(&last.stream)
     }
 
     /// `is_shown` picks the steps that the asker may know of.
@@ -253,9 +275,19 @@ impl Chain {
             let is_listed = is_from_own
                 || is_own && (link.lookup.as_ref().is_some_and(Result::is_ok) || hop.to.is_some());
             let (parent, depth) = if is_listed { (Some(id), depth + 1) } else { (parent, depth) };
-            hops.extend(is_listed.then_some(hop));
             let mut next = children.remove(&Some(id)).unwrap_or_default();
             next.sort_unstable();
+            next.iter().for_each(|(_, child)| self.links[*child].take_its_timer(&mut hop.timers));
+            let (all, mut like) = (next.len(), BTreeMap::<_, usize>::new());
+            next.retain(|(_, child)| {
+                let is_last = is_own && is_open(child.space()) && !children.contains_key(&Some(*child));
+                let Some(stream) = self.links[*child].plain_reply_to().filter(|_| is_last) else {
+                    return true;
+                };
+                *like.entry(stream).and_modify(|count| *count += 1).or_insert(1) <= MOST_LIKE_REPLIES
+            });
+            hop.omitted_replies = all - next.len();
+            hops.extend(is_listed.then_some(hop));
             left.extend(next.into_iter().rev().map(|(_, id)| (id, parent, depth)));
         }
         hops
