@@ -13,6 +13,7 @@ all nodes share one page cache and one disk, and no node has its CPU taken by a 
 | 4. Once relief heeds only a lasting theft and effects gather for less, is the service calm, and within the limits? Only a model has tried that rule, and no host can be made to steal here. | The nine of the second run, and their generators |
 | 5. At full size, where do the typical event and the slowest 1% spend their time, hop by hop? What is the least that these machines allow, by a bare log? How long are their hosts' stalls, and of one core or all? Which of the tick's settings shorten the tail there? | The same |
 | 6. The slow events are those of the busiest lane, which waits for a core while others are idle. That is how a guest's kernel places threads among halted cores, and it does not show here. Does a priority or a core of its own help? Does the planner now outwait the hosts' spells? | The same, with five generators, since three were robbed too |
+| 7. With a fresh profile, the new tick and relief that heeds refusals, where does the time go now? At the full rate, is a release in force in 9,000 spaces within 10 s, and does a feed keep up? Twelve cores of one machine are too busy at that rate to tell. | The same |
 
 ## 1. With calm placement
 
