@@ -81,6 +81,19 @@ In the five minutes at 25,000 events a second after it, write-back and compactio
 It took 7,000 events a second for two minutes, which is about one copy's share of the peak on nine machines, and every answer was right. But 0.15% were refused, and the p99 was 387 ms, with those cores nearly full.
 Compaction cost 66 µs an event for that one copy. So the data fits, and the limits were not shown there.
 
+**The same under a whole copy's load.** One node of eight cores had 18.5 million documents, and took 15,000 events a second, with its files in memory. Every answer was right. Each row is one run, and the host was crowded.
+
+| Disk, MiB | State before → after, of the disk | Refused | Commit p99, ms | Compaction, µs an event |
+|---|---|---|---|---|
+| 12,600 | 74% → 75%, in 100 s | **None** | 32 in the median second, and over 50 in two seconds of 101. One stall of 1.1 s makes it **245** in all. | 52 |
+| 11,700 | 76% → 80%, in 120 s | 27% | Missed | 54 |
+
+So three quarters fit, and on a disk this small that is the edge. The rest is the reserve at 10%, the log at 5 to 7, new files and outdated rows at 2, the claim of compactions at 2, and that of the write buffers at up to 3.
+In the second run the store was nearly full 15 times, each time for seconds. All but the reserve are about 1.5 GB on any such disk, so a larger one should hold more.
+
+**The stall misses the limits.** The engine counted it as its own. With so little free, a batch is about 120 MB, so a few seconds of new files crowd the first level. We suspect that a batch waited behind merges which only free disk, but did not trace it.
+Three machines at their peak would give each copy twice these writes, which was not run.
+
 **A slow disk.** In [the scale model](waiting-for-oneself.md), whose compactions get 15 MB/s, the slow copy was whole 33 s after the load, against 60 to 72, and began no snapshot again.
 
 **An old store.** One node with 1 GiB had 20 million keys and outcomes and all 9 million pairs of 2,970 spaces, from `--aged`, and dropped its oldest period meanwhile. Ageing took 51 to 55 s. These are runs of 40 s at 5,000 events a second.
