@@ -50,3 +50,9 @@ Later seeds found that state was given with a seq from a leap that had left no r
 The state also passed over a space that was being restored, since the restore's end brings the reader back. But a consumer was then told that it had all, for ever if the restore was interrupted. The reading now waits there, which holds up the rest of that shard's state and no changes of other shards.
 
 In 40 seeds without scripted restores, five had a reset of everything though no store was restored. In each, an era had begun between a split and the consumer's reading of it. That is needless and safe.
+
+## What is left
+
+- **A tenth more CPU is not shown.** [The benchmark](../docs/benchmarks.md#a-change-feed) gave 9% against a baseline that drifted by 8%, and a profile suggests 11 to 12%. No part takes more than a quarter of that. Compacting a log of a day's length was not measured.
+- An entry carries each document twice, as its row and in the log, which doubles the bytes between nodes. To send it once, an entry's parts would have to refer to each other.
+- The last 10 s are always kept, and the warning comes at 5% of the disk. On a disk of 2 GiB under 30 MB/s that cannot be compressed, 4% of the writes got a 429, in a spell of some seconds, and none did without a feed. Dropping everything when short would narrow that, at the price of resets for consumers that keep up.
