@@ -24,6 +24,19 @@ A surge from some tenants had 25,271 events of others refused on a full node, an
 With the executor 300 ms away, refusals went on for 3 s after a flood. Two earlier tries had blamed the queue, which was in fact empty. Seven spaces had got limits of their own in the flood's first seconds.
 Their events in transit filled those limits, which therefore always seemed needed. Such a limit now lapses if its events spend 200 ms or more elsewhere than in line for the thread. Adding each wave's travel to the room did nothing.
 
+## On a real node
+
+One node of one core ran `bench tidewell --scale 0.1 --doc-scale 0.02 --client shared --fault surge` for 15 s, before and after. The host was crowded, and the core's speed changed from run to run. Every answer was right.
+
+| Steady events a second | Completed in all | Bystanders refused, before | After | Accepted p99 in ms, before | After |
+|---|---|---|---|---|---|
+| 4,000 | 6,009 and 6,468 | 20 | **0** | 409 | **150** |
+| 4,000 | 4,940 and 4,660 | 1,082 | 51 | 1,696 | 694 |
+| 3,500 | 4,032 and 3,854 | 7,593 | 731 | 1,681 | 453 |
+| 4,000, while other work took part of the core | 1,791 and 2,433 | 58,321 | 59,140 | 134 | 180 |
+
+So the target was met only in the one run in which the steady load was under three quarters of what the core then held. Without the third change, two runs refused 5,464 and 213, beside 13,691 and 12 before.
+
 ## What stands in the way
 
 **A refusal costs 9 µs where an event costs about 160.** The clients' thread took 23% of a core while it refused 15,000 posts a second, against 10% before. Its profile is flat: no function has over a twelfth of it.

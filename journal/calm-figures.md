@@ -49,3 +49,26 @@ Other work stalled the shared disk's syncs for up to 250 ms. Runs marked † the
 - **`finalize`** first listed every space's figures and then its status, 64 at a time, to find reused names. The readers then took most of a core in bursts. It now measures only the reused ones, and listings ask for 16 at a time.
 
 Admission still has its 80 constants. We began to switch its mechanisms off one by one under the model's tests, but did not finish, and removed none.
+
+## The scenarios again, with patience
+
+These ran after [spells](spells.md) and mostly after [bystanders](bystanders.md), on nodes of one core, with their data in memory unless a row is about disks. The load average was 45 to 90 on 32 cores, and three nodes held between about 6,000 and 11,500 events a second.
+So the rates are a third to three quarters of the peak. Every answer that was checked was right.
+
+| Scenario | Runs |
+|---|---|
+| No fault, 3,600/s for 90 s | No move in three runs. The longest waits were 187, **361** and 125. Three further runs, beside tests on the same cores, had 1, 3 and 1 handovers, and two of them refusals. |
+| One of four is killed, 4,000/s | Longest wait in the failover 262, 424 and 348, and in the repair 275, 181 and 919. The repair refused nothing, and ended after 44, 46 and 35 s. |
+| 3 to 6 to 5 | At 4,000/s, 110 and 115. At 4,500/s, 261 beside three splits at once, **1,742** after the last move, and 85 while shrinking. Nothing was refused. At 7,000/s the three were overloaded before the join, and stayed so for 40 s. |
+| A rolling restart, 3,300/s, with the generator on the nodes' cores | **364, 304, 817** and 158. The third **refused 6,056**. |
+| `cold`, on nodes of two cores | Nine bursts took 1.8 to 2.3 s, and none was refused. |
+| One link of six nodes is cut for 30 s | In three runs no effect waited, no post failed, and all nodes stayed ready. |
+| A store with a small disk, whose compactions get 15 MB/s | In three runs no snapshot began again, and all copies were whole 42, 45 and 37 s after the load. No long wait fell into an install, so that case was not tried. |
+
+**Handovers were not the longest waits.** The 1,742 ms came on one node whose lane's share rose from 33 to 53% with no move, at about the time that other spaces became popular. The 364 came while a restarted node replayed its log, on a core that the generator shared.
+
+**One rolling restart gave a node all 24 shards.** The next node was stopped as soon as the last was ready, and gave that one none of its 13. Nor did relief, for the next 10 s. By our reading, the restarted store still counted as unfit, since its engine had been full or its queues had waited while it caught up. That was not traced.
+
+**Copying was not made cheaper.** While shards of about 30 MB moved, the three sources together spent over 40% of a core on compaction. So for small shards, that is a term which sending the engine's files would not save.
+
+**A retirement no longer waits for compactions.** A leader that is to leave now takes an heir whose engine has been full, if there is no better one. Only the simulation of groups has tested that.

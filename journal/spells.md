@@ -42,6 +42,8 @@ Three nodes had one core each, on a crowded virtual machine. A real-time process
 | The same spells, with patience | **None** | 45 | 97 |
 | 40% of one core for good, at 6,500 a second, where the three held about 11,500 | 4 | From 10 s on, no second was over 42 | 218 |
 
+Each is one run, of the first form. A second of the last kind was void: other work had overloaded all three nodes before the theft.
+
 ## On nine machines
 
 One run of nine minutes had the first form, in which refusals counted for nothing and each further handover took a third of the patience again. Twelve shorter spells, of up to 54%, made queues wait, and **none of those moved a shard.** Nor did a waiting queue while the documents were loaded.

@@ -12,6 +12,6 @@ Raising the last threshold by 50 ms also passed its test, but the flood's neighb
 
 **Cost.** At the start of a flood on a lane without usual work, a call can wait 2 s for its refusal.
 
-**Left.** Of the 72 cases at 80 and 150 ms, none refuses later than a second after the flood. At 300 ms, seven of 36 do so for up to 2 s more.
+**Left.** Of the 72 cases at 80 and 150 ms, none refuses later than a second after the flood. At 300 ms, seven of 36 did so for up to 2 s more. [A space's own limit](../bystanders.md#refusals-that-outlasted-a-distant-flood) was the cause in the one that was traced.
 
-**Tests.** `refusals_end_a_second_after_a_flood_far_from_its_executor`, `a_flood_into_300_spaces_is_not_refused_early`, `known_issue_refusals_outlast_a_flood_300_ms_from_its_executor`.
+**Tests.** `refusals_end_a_second_after_a_flood_far_from_its_executor`, `a_flood_into_300_spaces_is_not_refused_early`, `refusals_end_a_second_after_a_flood_300_ms_from_its_executor`.
