@@ -452,6 +452,19 @@ fn a_prefixs_secret_serves_spaces_without_their_own_and_is_in_no_file() {
 }
 
 #[test]
+fn the_empty_prefix_is_for_all_spaces_and_can_be_ended() {
+    let home = new_space();
+    home.send("POST /v1/releases", json!({ "prefix": "", "programs": project(1) })).is(200);
+    assert_eq!(version(&home), 1);
+    home.send("PUT /v1/secrets/api?prefix=", json!("hunter2")).is(200);
+    let releases =
+        |more: &[&str]| stdout(&home.command(&["releases", "--prefix", ""]).args(more).output().unwrap());
+    assert_contains(releases(&[]), "Secrets: api");
+    releases(&["--end"]);
+    tenant(&home, 0).post("look", 0).fails(404, "not_found");
+}
+
+#[test]
 fn a_rollout_goes_on_after_all_nodes_were_killed_at_its_start() {
     let home = Space::on(Arc::new(LocalCluster::start(options("")).unwrap()), "t");
     release(&home, project(1));

@@ -125,9 +125,10 @@ pub async fn source_of(gateway: &Gateway, code: CodeHash) -> Result<String, ApiE
 /// It must be given, since the empty one means all spaces.
 fn prefix_in(query: &str) -> Result<Text, ApiError> {
     let [prefix] = query_params(query, ["prefix"])?;
-    parse_prefix(
-        &prefix.ok_or_else(|| bad_request("give the `prefix` of the spaces' names, which may be empty"))?,
-    )
+    if !query.split('&').any(|pair| pair.starts_with("prefix=")) {
+        return Err(bad_request("give the `prefix` of the spaces' names, which may be empty"));
+    }
+    parse_prefix(&prefix.unwrap_or_default())
 }
 
 pub async fn deploy(
