@@ -1,9 +1,11 @@
 import asyncio
+import multiprocessing
 import pickle
 import time
 from contextlib import closing
 
 import pytest
+from conftest import OnALoop
 
 from tidewell import (
     AsyncClient,
@@ -69,6 +71,11 @@ def test_bad_input_is_refused_before_anything_is_sent(cluster, connect):
         (lambda: client.post("..", "add"), "not a name"),
         (lambda: client.post("sample", "add", key=" k"), "without spaces"),
         (lambda: client.read("count"), "list of strings"),
+        (lambda: client.put(7, "seven"), "id or a prefix must be a string"),
+        (lambda: client.post("sample", "add", key=7), "key must be a string"),
+        (lambda: client.post_all([{"program": "sample", "stream": "add"}]), "`Event`"),
+        (lambda: connect("s", token=None), "token must be a string"),
+        (lambda: connect("s", token=lambda: None).get("a"), "token must be a string"),
         (lambda: connect("s", token="secret"), "not a JWT"),
         (lambda: connect("s", url="127.0.0.1:7400"), "http://"),
     ]:
@@ -135,6 +142,31 @@ def test_only_the_async_client_takes_an_async_token_function(cluster):
     assert sorted(asyncio.run(add_side_by_side(cluster.space()))) == list(range(1, 2001))
     with Client(cluster.urls, "s", token=token) as client, pytest.raises(TypeError, match="AsyncClient"):
         client.get("a")
+
+
+def test_forked_processes_each_get_their_own_answers(cluster):
+    with Client(cluster.urls[0], cluster.space(), token=cluster.token) as client:
+        client.commit(set={f"own/{n}": n for n in range(4)})
+
+        def read(n):
+            assert [client.get(f"own/{n}") for _ in range(100)] == [n] * 100
+
+        workers = [multiprocessing.get_context("fork").Process(target=read, args=[n]) for n in range(1, 4)]
+        for worker in workers:
+            worker.start()
+        read(0)
+        for worker in workers:
+            worker.join()
+        assert [worker.exitcode for worker in workers] == [0, 0, 0]
+
+
+def test_an_async_client_sends_nothing_from_another_loop(cluster, loop):
+    client = OnALoop(loop, AsyncClient(cluster.urls, cluster.space(), token=cluster.token))
+    with closing(client):
+        client.put("a", 1)
+        with pytest.raises(RuntimeError, match="one event loop"):
+            asyncio.run(client.client.put("a", 2))
+        assert client.get("a") == 1
 
 
 def test_events_in_bulk_keep_their_order_and_their_keys(cluster, connect):

@@ -18,6 +18,7 @@ LARGE_BODY = 1 << 20
 class AsyncIo:
     def __init__(self) -> None:
         self._session: aiohttp.ClientSession | None = None
+        self._loop: asyncio.AbstractEventLoop | None = None
         self.turn = asyncio.Semaphore(CONNECTIONS)
 
     async def send(self, attempt: Attempt) -> Answer:
@@ -40,6 +41,9 @@ class AsyncIo:
     @asynccontextmanager
     async def _open(self, attempt: Attempt, in_all: float | None) -> AsyncIterator[aiohttp.ClientResponse]:
         # A session needs a running loop, which the client's constructor may lack.
+        self._loop = self._loop or asyncio.get_running_loop()
+        if self._loop is not asyncio.get_running_loop():
+            raise RuntimeError("an AsyncClient keeps to one event loop: make one in each `asyncio.run`")
         self._session = self._session or aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
         body = attempt.body
         try:

@@ -1,6 +1,8 @@
 """Waiting by blocking. These coroutines never suspend."""
 
+import os
 import time
+from collections import defaultdict
 from collections.abc import AsyncGenerator, Iterator
 from contextlib import contextmanager, nullcontext
 
@@ -15,7 +17,10 @@ PART_BYTES = 1 << 16
 class BlockingIo:
     def __init__(self) -> None:
         self.turn = nullcontext()
-        self._pools = urllib3.PoolManager(maxsize=CONNECTIONS, retries=False)
+        # By process: a forked one that used its parent's connections would get others' answers.
+        self._pools: defaultdict[int, urllib3.PoolManager] = defaultdict(
+            lambda: urllib3.PoolManager(maxsize=CONNECTIONS, retries=False)
+        )
 
     async def send(self, attempt: Attempt) -> Answer:
         with self._open(attempt) as response:
@@ -30,12 +35,12 @@ class BlockingIo:
         time.sleep(seconds)  # noqa: ASYNC251
 
     async def close(self) -> None:
-        self._pools.clear()
+        self._pools[os.getpid()].clear()
 
     @contextmanager
     def _open(self, attempt: Attempt) -> Iterator[urllib3.BaseHTTPResponse]:
         try:
-            with self._pools.urlopen(
+            with self._pools[os.getpid()].urlopen(
                 attempt.method,
                 attempt.url,
                 headers=attempt.headers,

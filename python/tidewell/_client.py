@@ -21,14 +21,20 @@ KEY = re.compile(r"[!-~]+")
 EVENT_WAIT, FEED_WAIT = 1.0, 5.0
 
 
+def _text(what: str, text: object) -> str:
+    if not isinstance(text, str):
+        raise TypeError(f"{what} must be a string, not {type(text).__name__}")
+    return text
+
+
 def _name(text: str) -> str:
-    if not NAME.fullmatch(text):
+    if not NAME.fullmatch(_text("a name", text)):
         raise ValueError(f"{text!r} is not a name: use letters, digits, '_', '.' and '-'")
     return text
 
 
 def _key(given: str | None) -> str:
-    if given is not None and not KEY.fullmatch(given):
+    if given is not None and not KEY.fullmatch(_text("a key", given)):
         raise ValueError(f"the key {given!r} must be ASCII, without spaces")
     return given or new_key()
 
@@ -36,7 +42,7 @@ def _key(given: str | None) -> str:
 def _texts(what: str, texts: Iterable[str]) -> list[str]:
     if isinstance(texts, str):
         raise TypeError(f"`{what}` takes a list of strings, and not one string")
-    return list(texts)
+    return [_text("an id or a prefix", it) for it in texts]
 
 
 def _query(**parameters: object) -> str:
@@ -75,6 +81,9 @@ class Calls:
 
     async def post_all(self, events: Iterable[Event]) -> Sequence[Accepted]:
         """Accepts up to 1,000 events in this order, all or none. After an error, post the same ones again."""
+        events = list(events)
+        if not all(isinstance(it, Event) for it in events):
+            raise TypeError("`post_all` takes a list of `Event`")
         items = [
             {"program": it.program, "stream": it.stream, "payload": it.payload, "key": _key(it.key)}
             for it in events
@@ -147,9 +156,10 @@ class Calls:
         key: str | None = None,
     ) -> int:
         """Writes all or nothing, if the documents in `expect` have those versions. Returns the seq."""
-        body = encode(
-            {"expect": dict(expect or {}), "set": dict(set or {}), "delete": _texts("delete", delete)}
-        )
+        set, expect = dict(set or {}), dict(expect or {})
+        # JSON would make the id 7 into "7", which `get(7)` does not find.
+        _texts("set", [*set, *expect])
+        body = encode({"expect": expect, "set": set, "delete": _texts("delete", delete)})
         request = Request("POST", self._path("/commit"), "seq", body, _key(key))
         return int((await self._write(request, self._deadline()))["seq"])
 
@@ -224,7 +234,7 @@ class Calls:
         return self._tenant
 
     async def _finished(self, event_id: str, deadline: float) -> dict[str, Any]:
-        path = self._path(f"/events/{quote(event_id, safe='')}?wait={EVENT_WAIT}")
+        path = self._path(f"/events/{quote(_text('an event id', event_id), safe='')}?wait={EVENT_WAIT}")
         while True:
             body = await self._transport.request(Request("GET", path, "seq", wait=EVENT_WAIT), deadline)
             if body["status"] != "accepted":

@@ -21,6 +21,8 @@ class Token:
 
     @classmethod
     def of(cls, text: str) -> "Token":
+        if not isinstance(text, str):
+            raise TypeError(f"the token must be a string, not {type(text).__name__}")
         text = text.lstrip("\ufeff").strip()
         try:
             header, claims, _ = text.split(".")
@@ -41,14 +43,14 @@ class Token:
 class Tokens:
     def __init__(self, source: TokenSource) -> None:
         self._source = source
-        self._current = Token.of(source) if isinstance(source, str) else None
+        self._current = None if callable(source) else Token.of(source)
 
     async def get(self, first: Token | None = None) -> Token:
         """Never somebody else's than a call's `first`, since its key would then be a new one."""
         token = self._current
         if callable(self._source) and (token is None or time.time() >= token.renew_at):
             text = self._source()
-            token = self._current = Token.of(text if isinstance(text, str) else await text)
+            token = self._current = Token.of(await text if isinstance(text, Awaitable) else text)
         assert token
         return first if first and first.holder != token.holder else token
 
