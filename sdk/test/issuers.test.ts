@@ -263,9 +263,11 @@ test("a provider's token is for one tenant", async (t) => {
   await add();
   const former = (await provider.signIn("ada")).idToken;
   assert.match(await ask(former), /^200/);
+  const unset = await Promise.all([null, ""].map((tidewell_tenant) => provider.sign({ tidewell_tenant })));
+  for (const token of unset) assert.match(await ask(token), /^200/);
   const tenant = await admin.deleteSpace("t-acme");
   await cluster.client("t-acme").put("inbox/ada/1", "the next tenant's");
-  for (const token of [former, (await provider.signIn("ada")).idToken])
+  for (const token of [former, ...unset, (await provider.signIn("ada")).idToken])
     assert.match(await ask(token), /^401.*tenant/);
   for (const tidewell_tenant of [tenant, `${tenant}`])
     assert.match(await ask(await provider.sign({ tidewell_tenant })), /^200/);

@@ -104,7 +104,8 @@ impl Terms {
         let can = Rights::from_items(can.collect::<Result<Vec<_>, _>>()?.iter().map(String::as_str))?;
         let expiry = jwt.get("exp")?.ok_or("it has no claim `exp`")?;
         let claims = Claims::user(space, &user, can, 0)?.timed(expiry, jwt.get("nbf")?, jwt.get("iat")?);
-        let tenant = match jwt.raw(TENANT_CLAIM) {
+        // Providers write an attribute that is not set as one of these.
+        let tenant = match jwt.raw(TENANT_CLAIM).filter(|it| !matches!(it.get(), "null" | r#""""#)) {
             Some(_) => {
                 jwt.text(TENANT_CLAIM)?.parse().map_err(|_| format!("`{TENANT_CLAIM}` is no number"))?
             }
