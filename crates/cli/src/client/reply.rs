@@ -123,7 +123,7 @@ pub struct Refusal {
     #[serde(default)]
     kept: bool,
     #[serde(skip)]
-    may_have_taken_effect: bool,
+    pub may_have_taken_effect: bool,
     pub stack: Option<String>,
     pub file: Option<String>,
     pub line: Option<u32>,

@@ -30,6 +30,9 @@ pub struct Post {
     /// {"program", "stream", "payload"}, and may have a "key"
     #[arg(long, value_name = "FILE", conflicts_with_all = ["address", "wait"])]
     events: Option<PathBuf>,
+    /// Leave out the file's events before this line, to go on after a refusal
+    #[arg(long, value_name = "LINE", requires = "events", conflicts_with = "address")]
+    from_line: Option<usize>,
     /// The space, if the address names none
     #[arg(long, short, env = "TIDEWELL_SPACE")]
     space: Option<Name>,
@@ -67,7 +70,8 @@ impl Post {
         let key = self.key.clone().map_or_else(fresh_key, Key::from);
         if let Some(file) = &self.events {
             let space = self.space.as_ref().context("--events needs --space")?;
-            return post_all(&self.connection, space, file, &key.to_string(), self.traceparent);
+            let from_line = self.from_line.unwrap_or(1);
+            return post_all(&self.connection, space, file, from_line, &key.to_string(), self.traceparent);
         }
         let settle = |reply: Reply| if reply.status == 422 { Ok(reply) } else { reply.success() };
         let reply = self.send(&key).and_then(settle).map_err(|error| match error.is::<NoAnswer>() {

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Error, Result};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tidewell_gateway::parse_event;
@@ -11,7 +11,7 @@ use tidewell_model::{Json, Name, Text, limits};
 use ureq::http::Method;
 
 use super::connection::Connection;
-use crate::client::{NoAnswer, Request};
+use crate::client::{NoAnswer, Refusal, Request};
 use crate::{input, output};
 
 /// Proxies often take no more than 1 MiB.
@@ -35,12 +35,14 @@ pub fn post_all(
     connection: &Connection,
     space: &Name,
     file: &Path,
+    from_line: usize,
     key: &str,
     traceparent: Option<String>,
 ) -> Result<()> {
-    let events = read(file)?;
+    let mut events = read(file)?;
+    events.retain(|(line, _)| *line >= from_line);
     let (client, mut done) = (connection.open()?, 0);
-    while let rest @ [(first_line, _), ..] = &events[done..] {
+    while let rest @ [_, ..] = &events[done..] {
         let mut bytes = 0;
         let fits = |(_, text): &&(usize, String)| {
             bytes += text.len() + 1;
@@ -50,16 +52,9 @@ pub fn post_all(
             Vec::from_iter(rest.iter().take(limits::BATCH_EVENTS).take_while(fits).map(|(_, text)| &**text));
         let mut request = Request::new(Method::POST, format!("/v1/spaces/{space}/events"))
             .body(format!(r#"{{"events":[{}]}}"#, batch.join(",")))
-            .key(format!("{key}/{done}").into());
+            .key(format!("{key}/{from_line}/{done}").into());
         request.traceparent.clone_from(&traceparent);
-        let reply = client.call(&request).map_err(|error| match error.is::<NoAnswer>() {
-            true => error
-                .context(format!("stopped after {done} events; to go on safely, repeat with --key {key}")),
-            false if done == 0 => error.context("no event is accepted"),
-            false => {
-                error.context(format!("the events before line {first_line} are accepted, and no others"))
-            }
-        })?;
+        let reply = client.call(&request).map_err(|error| stopped(error, done, rest, key))?;
         if connection.json {
             reply.parse::<Accepted>()?.events.iter().try_for_each(output::line)?;
         }
@@ -68,10 +63,34 @@ pub fn post_all(
     if connection.json { Ok(()) } else { output::line(format!("Events accepted: {done}")) }
 }
 
+/// Names the refused event's line, and says how to go on with `rest` so that nothing is posted twice.
+fn stopped(mut error: Error, done: usize, rest: &[(usize, String)], key: &str) -> Error {
+    let is_final = !error.is::<NoAnswer>()
+        && error.downcast_ref().is_some_and(|refusal: &Refusal| !refusal.may_have_taken_effect);
+    if let Some(refusal) = error.downcast_mut::<Refusal>() {
+        let named = refusal.message.strip_prefix("events[").and_then(|it| it.split_once("]: "));
+        let placed = named.and_then(|(index, why)| Some((rest.get(index.parse::<usize>().ok()?)?.0, why)));
+        if let Some((line, why)) = placed {
+            refusal.message = format!("line {line}: {why}");
+        }
+    }
+    error.context(match (is_final, rest[0].0) {
+        (false, _) => format!("stopped after {done} events; to go on safely, repeat with --key {key}"),
+        (true, _) if done == 0 => "no event is accepted".into(),
+        (true, line) => format!(
+            "the events before line {line} are accepted, and no others; once the cause is mended, go on with \
+             --from-line {line}"
+        ),
+    })
+}
+
 /// Each event's line, and its compact text.
 fn read(file: &Path) -> Result<Vec<(usize, String)>> {
     let text = input::text(file)?;
-    let lines = (1..).zip(text.lines().map(str::trim)).filter(|(_, line)| !line.is_empty());
+    // Files that were joined have a byte-order mark each.
+    let lines = (1..)
+        .zip(text.lines().map(|line| line.trim_start_matches('\u{feff}').trim()))
+        .filter(|(_, line)| !line.is_empty());
     let parse = |(number, line)| {
         let Batched { program, stream, payload, key } = &parse_event(line)
             .with_context(|| format!("{}, line {number}: each line must have one event", file.display()))?;

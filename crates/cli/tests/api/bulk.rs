@@ -153,6 +153,8 @@ fn all_failures_are_retried_once_and_those_that_are_final_are_counted() {
         "handler_threw",
     );
     space.send("POST failures/dismiss?after=7", "").fails(400, "bad_request");
+    space.send("POST failures/dismiss", r#"{"program": "other"}"#).fails(400, "bad_request");
+    space.wait_for_failures(601);
 }
 
 #[test]
@@ -206,8 +208,24 @@ fn the_command_posts_a_file_once_and_checks_all_of_it_first() {
     let lines: String = (0..1_200).map(|it| format!("{}\r\n", note(it, None))).collect();
     assert_contains(stderr(&post(&format!("{lines}{{\"program\": \"p\"}}"))), "line 1201");
     space.get("docs/order").fails(404, "not_found");
-    for text in [lines.clone(), format!("\u{feff}\r\n{lines}\r\n")] {
+    for text in [lines.clone(), format!("\u{feff}\r\n\u{feff}{lines}\r\n")] {
         assert_eq!(stdout(&post(&text)).trim(), "Events accepted: 1200");
     }
     assert_eq!(order(&space), (0..1_200).collect::<Value>());
+}
+
+#[test]
+fn the_command_names_a_refused_line_and_goes_on_without_posting_twice() {
+    let (space, folder) = (Space::running(NOTES), tempfile::tempdir().unwrap());
+    let file = folder.path().join("events.jsonl");
+    let post = |last: Value, more: &[&str]| {
+        let lines: String = (0..1_100).map(|it| format!("{}\n", note(it, None))).collect();
+        std::fs::write(&file, format!("\n{lines}{last}")).unwrap();
+        let args = [&["post", "--events", file.to_str().unwrap(), "--key", "k"], more].concat();
+        space.command(&args).output().unwrap()
+    };
+    let refused = post(json!({ "program": "p", "stream": "nose" }), &[]);
+    assert_contains(stderr(&refused), "--from-line 1002: line 1102: ");
+    assert_eq!(stdout(&post(note(1_100, None), &["--from-line", "1002"])).trim(), "Events accepted: 101");
+    assert_eq!(order(&space), (0..=1_100).collect::<Value>());
 }

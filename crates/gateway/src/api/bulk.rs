@@ -130,8 +130,12 @@ pub fn parse_code(text: &str) -> Result<EventErrorCode, ApiError> {
         .map_err(|error: serde::de::value::Error| bad_request(error.to_string().replace("variant", "code")))
 }
 
-pub async fn clear_failures(scope: &Scope<'_>, remedy: Remedy) -> Answer {
+pub async fn clear_failures(scope: &Scope<'_>, remedy: Remedy, body: &mut Upload<'_>) -> Answer {
     scope.claims.require_any(Right::Operate)?;
+    // To ignore filters that were put there would dismiss every failure.
+    if !matches!(body.read("the body", INLINE_BYTES).await?.trim_ascii(), b"" | b"{}") {
+        return Err(bad_request("give `program`, `code` and `after` in the query, and send no body"));
+    }
     check_is_finalized(scope)?;
     let [program, code, after] = query_params(scope.query, ["program", "code", "after"])?;
     let step = Clearing {

@@ -391,7 +391,7 @@ async fn follow_in_space(scope: &Scope<'_>, route: SpaceRoute<'_>, body: &mut Up
         SpaceRoute::RetryFailure(id) => operations::retry(scope, id).await,
         SpaceRoute::DismissFailure(id) => operations::dismiss(scope, id).await,
         SpaceRoute::PostAll => bulk::post(scope, body).await,
-        SpaceRoute::ClearFailures(remedy) => bulk::clear_failures(scope, remedy).await,
+        SpaceRoute::ClearFailures(remedy) => bulk::clear_failures(scope, remedy, body).await,
         SpaceRoute::Logs => operations::logs(scope).await,
         SpaceRoute::Usage => usage::of_space(scope).await,
         SpaceRoute::Queue => queue::queue(scope).await,
