@@ -71,6 +71,7 @@ def test_bad_input_is_refused_before_anything_is_sent(cluster, connect):
         (lambda: client.post("..", "add"), "not a name"),
         (lambda: client.post("sample", "add", key=" k"), "without spaces"),
         (lambda: client.read("count"), "list of strings"),
+        (lambda: next(client.changes("feed", after="")), "cursor is empty"),
         (lambda: client.put(7, "seven"), "id or a prefix must be a string"),
         (lambda: client.post("sample", "add", key=7), "key must be a string"),
         (lambda: client.post_all([{"program": "sample", "stream": "add"}]), "`Event`"),

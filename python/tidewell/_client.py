@@ -182,6 +182,8 @@ class Calls:
         self, feed: str, *, after: str | None = None, part: tuple[int, int] | None = None, follow: bool = True
     ) -> AsyncGenerator[Changes, None]:
         """A feed's pages from a cursor, or else from the present state. `part=(1, 4)` reads a quarter."""
+        if after == "":
+            raise ValueError("the cursor is empty: give one, or None to begin with the present state")
         share, wait = part and f"{part[0]}/{part[1]}", FEED_WAIT if follow else 0
         while True:
             path = f"/v1/feeds/{_name(feed)}/changes?{_query(after=after, part=share, wait=int(wait))}"
