@@ -17,4 +17,4 @@ entries mention were made by models, and their testers and readers were models t
 | The cluster | [Calm placement](calm-placement.md), [how calm it is](calm-figures.md), [room and robbery](room-and-robbery.md), [spells](spells.md), [bystanders of a surge](bystanders.md), [sharing a failover](sharing-a-failover.md), [one window](one-window.md), [splits](splits.md), [cold spaces](cold-spaces.md), [cut links](cut-links.md), [planned stops](planned-stops.md), [one name for many nodes](one-name-for-many-nodes.md), [transport](transport.md), [placement](placement.md), [failover](failover.md), [a repair under load](repair-under-load.md), [overload](overload.md), [fleet runs](fleet-runs.md), [admission](admission.md), [control plane](control-plane.md), [settings](settings.md), [founding](founding.md), [fencing](fencing.md), [rolling upgrades](rolling-upgrades.md), [a silent leader](silent-leader.md), [1,000 machines](thousand-machines.md), [surges and timers](surges-and-timers.md), [a node's health](health.md), [warm moves](warm-moves.md), [relief](relief.md), [riding along](riding-along.md), [all of it, timed](trouble-together.md), [changing the secret](changing-the-secret.md), [containers](containers.md) |
 | Speed and size | [Where the time goes](where-the-time-goes.md), [an event's budget](event-budget.md), [the executor's part](executor-path.md), [a message's cost](per-message-costs.md), [tail latency](tail-latency.md), [cold starts](cold-start.md), [scouts](scouts.md), [an idle cluster](idle.md), [program shapes](program-shapes.md), [full size](full-size.md), [memory](memory.md), [build flags](build-flags.md), [even background work](even-background-work.md), [trails](trails.md), [a core for each lane](a-core-for-each-lane.md), [the roofline](event-roofline.md), [that of the rules](rules-in-place.md), [what an event leaves](what-an-event-leaves.md), [an aged cluster](an-aged-cluster.md), [waiting for the disk](waiting-for-the-disk.md), [a large tenant](a-large-tenant.md), [a million spaces](a-million-spaces.md), [the service on separate machines](service-on-machines.md), [on nine and twelve](nine-machines.md) |
 | Bugs | [One entry for each](bugs): who found it, its cause, its fix and its test |
-| Finding bugs | [Checker](checker.md), [the whole of 0.4.0](checking-the-whole.md), [0.6.0](checking-0-6.md), [simulator](simulator.md), [its rules](simulator-rules.md), [the output gate](checking-the-output-gate.md), [eased tests](eased-tests.md), [new invariants](new-invariants.md), [caveats](caveats.md), [settled leads](settled-leads.md), [open leads](open-leads.md) |
+| Finding bugs | [Checker](checker.md), [the whole of 0.4.0](checking-the-whole.md), [0.6.0](checking-0-6.md), [trying the new features](trying-the-new-features.md), [simulator](simulator.md), [its rules](simulator-rules.md), [the output gate](checking-the-output-gate.md), [eased tests](eased-tests.md), [new invariants](new-invariants.md), [caveats](caveats.md), [settled leads](settled-leads.md), [open leads](open-leads.md) |
