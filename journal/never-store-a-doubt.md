@@ -174,3 +174,8 @@ A time stayed known while all clocks that were heard backed it. But when the thr
 No seed found it, and an older test of the comparison did. They must now back the time that the node had before.
 
 A leader that was 600 ms ahead passed, since a follower echoes a kept entry again at each beat, and the stamp had come by then. Only the answer to a repeated question now clears a contradiction.
+
+## Beside the last release
+
+A second reader found that the wider window was used before `finalize` too. The leader sends its followers the middle of the window, and a follower of a35585d0 allows 600 ms beyond what it is sent. So a stamp could be 1,025 ms early,
+and an old leader could fire its timer a further 400 ms early. Until version 6, the window is therefore that release's: 600 ms behind and 400 ahead. Links with a round trip over 1.2 s commit no event until then.

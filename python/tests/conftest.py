@@ -74,7 +74,10 @@ def running_cluster(folder):
         with subprocess.Popen(command, env=ENV, text=True, **options) as launcher:
             nodes = []
             try:
-                assert any("The cluster serves" in line for line in launcher.stdout)
+                lines = []
+                while "The cluster serves" not in (line := launcher.stdout.readline()):
+                    assert line, "".join(lines)
+                    lines.append(line)
                 cluster = Cluster(folder)
                 nodes = cluster.nodes
                 yield cluster

@@ -10,6 +10,7 @@ use tidewell_model::ids::excerpt;
 use tidewell_model::index::IndexSpec;
 use tidewell_model::program::{Code, PREDECESSOR_LINGERS, Program, check_size, is_sender};
 use tidewell_model::request::{CodeRef, Request, Response};
+use tidewell_model::version::SIXTH;
 use tidewell_model::{ApiError, CodeHash, ErrorCode, Json, Name, Seq, Text, limits};
 
 use super::project::Sourced;
@@ -231,8 +232,11 @@ pub async fn get(scope: &Scope<'_>, program: &str) -> Answer {
     else {
         return Err(wrong_response());
     };
-    let source =
-        if source.is_empty() { releases::source_of(scope.gateway, program.code).await? } else { source };
+    let source = if source.is_empty() && scope.gateway.backend.version() >= SIXTH {
+        releases::source_of(scope.gateway, program.code).await?
+    } else {
+        source
+    };
     let previous = previous.as_deref().map(|(code, config)| ShownPrevious { code: code.to_string(), config });
     let shown =
         Shown { source: Some(&source), annotation: &annotation, previous, ..Shown::new(&name, &program) };

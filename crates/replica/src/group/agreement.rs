@@ -4,7 +4,7 @@
 //! entries take it to be as it leaves. A follower echoes what its own clock shows, and stores them if that agrees. The
 //! leader stores them on the echo: if it did so at once, it could crash, be elected again, and commit them unchecked.
 //!
-//! A late append looks like a slow clock, so a time may be [`MOST_BEHIND`] its witness's, and only [`MOST_AHEAD`]. The
+//! A late append looks like a slow clock, so a time may be further behind its witness's than ahead: see [`Margins`]. The
 //! follower keeps an append that it cannot agree with. The leader then asks at each beat, and gives its word once an answer
 //! agrees with the time at which its question left. Only an answer that no delay explains counts against it.
 //!
@@ -16,6 +16,7 @@ use std::sync::Arc;
 
 use raft::StateRole;
 use tidewell_model::time::{Bounds, Origin};
+use tidewell_model::version::{SIXTH, Version};
 use tidewell_model::{Doubt, Millis, NodeId, Text, UnixMs, mark};
 
 use super::Group;
@@ -29,14 +30,30 @@ use crate::wire::{Append, Check, Echo, Message, RaftMessage};
 /// A store echoes any index. With this bit, the rest says when a repeated question left, by [`Clocks::steady`].
 const REPEATED: u64 = 1 << 63;
 
-/// A slow way out looks like a suspend that the leader has missed, so a stamp may be early by this much. No leader keeps
-/// its first quorum over twice that round trip.
-const MOST_BEHIND: Millis = 900;
-/// No entry is stored sooner before its time. A timer is set by one reading and fired by another, so it can be early by the
-/// sum of both bounds.
-const MOST_AHEAD: Millis = Doubt::TOLERANCE - MOST_BEHIND;
-/// A follower checks one time for all waiting entries, so it leaves room for theirs to differ by [`Doubt::JITTER`].
-const FOLLOWERS_SLACK: Millis = (Doubt::TOLERANCE - Doubt::JITTER) / 2;
+/// How far the time in an entry may be from its witness's.
+#[derive(Clone, Copy)]
+struct Margins {
+    /// A slow way out looks like a suspend that the leader has missed, so a stamp may be early by this much. No leader keeps
+    /// its first quorum over twice that round trip. No entry is stored sooner before its time than the rest of
+    /// [`Doubt::TOLERANCE`], since a timer is set by one reading and fired by another.
+    most_behind: Millis,
+    /// A follower checks one time for all waiting entries: so much after the earliest, give or take the slack. That leaves
+    /// room for theirs to differ by [`Doubt::JITTER`].
+    middle: Millis,
+    slack: Millis,
+}
+
+impl Margins {
+    fn of(version: Version) -> Self {
+        let slack = (Doubt::TOLERANCE - Doubt::JITTER) / 2;
+        match version >= SIXTH {
+            true => Self { most_behind: 900, middle: 900 - slack, slack },
+            // The last release's followers allow 600 ms beyond the time that they are sent, and its leaders may be 400 ahead.
+            false => Self { most_behind: 600, middle: 0, slack: 400 },
+        }
+    }
+}
+
 /// For how many election timeouts a leader waits for a slower way out to clear, or for referees.
 const LONG_PATIENCE: Millis = 5;
 
@@ -103,9 +120,9 @@ impl Claim {
     }
 
     /// Whether no delay explains a clock that was read between these two moments.
-    fn is_refuted_by(self, clock: UnixMs, from: Millis, to: Millis) -> bool {
+    fn is_refuted_by(self, clock: UnixMs, from: Millis, to: Millis, margins: Margins) -> bool {
         clock + Doubt::SLACK < self.latest(from)
-            || clock > (self.earliest(from) + MOST_BEHIND).max(self.earliest(to) + Doubt::SLACK)
+            || clock > (self.earliest(from) + margins.most_behind).max(self.earliest(to) + Doubt::SLACK)
     }
 }
 
@@ -135,10 +152,10 @@ struct Unagreed {
 
 impl Unagreed {
     /// For a clock that was read after that moment. A time that is a little ahead is waited for.
-    fn agrees_with(self, clock: UnixMs, asked_at: Millis) -> bool {
+    fn agrees_with(self, clock: UnixMs, asked_at: Millis, margins: Margins) -> bool {
         let Self { claim, proposed_at, .. } = self;
-        clock <= claim.earliest(asked_at) + MOST_BEHIND
-            && clock + MOST_AHEAD >= claim.latest(proposed_at)
+        clock <= claim.earliest(asked_at) + margins.most_behind
+            && clock + (Doubt::TOLERANCE - margins.most_behind) >= claim.latest(proposed_at)
             && clock + Doubt::SLACK >= claim.latest(asked_at)
     }
 }
@@ -194,7 +211,9 @@ impl<T> Group<T> {
         let Unagreed { index, claim, proposed_at } = *self.agreement.unagreed.front()?;
         let (beat, patience) = (context.config.heartbeat_ms, context.config.election_ms);
         // A saturated machine hears all answers late, and each question would make it later. For referees the pauses also double.
-        let pause = (2 * self.agreement.usual_wait).min(2 * patience / 3).max(beat);
+        let is_refuted = echoes.values().any(|it| it.disputed == Some(index));
+        let pause =
+            if is_refuted { beat } else { (2 * self.agreement.usual_wait).min(2 * patience / 3).max(beat) };
         let mut asked =
             BTreeSet::from_iter(followers.iter().map(|it| it.node).filter(|_| now >= proposed_at + pause));
         let waited = self.agreement.asked_all_at.saturating_sub(proposed_at);
@@ -226,12 +245,11 @@ impl<T> Group<T> {
         let clocks = context.clocks;
         if claim.needs_referees
             && clocks.unchecked_from > proposed_at
-            && claim.is_refuted_by(clocks.time(), now, now)
+            && claim.is_refuted_by(clocks.time(), now, now, Margins::of(context.version))
         {
             return Some("the cluster's time disagrees");
         }
         // By now a store whose own clock is wrong has found that out.
-        let is_refuted = echoes.values().any(|it| it.disputed == Some(index));
         is_refuted.then_some("another store's clock disagrees")
     }
 
@@ -250,7 +268,7 @@ impl<T> Group<T> {
         let unagreed = self.agreement.unagreed.iter().take_while(|it| it.index <= append.last_index());
         let claim = unagreed.fold(None, |all, it| Some(it.claim.and(all)))?;
         // The middle of what the receiver's clock may show.
-        let time = claim.earliest(context.clocks.steady) + MOST_BEHIND - FOLLOWERS_SLACK;
+        let time = claim.earliest(context.clocks.steady) + Margins::of(context.version).middle;
         let awaits_word = claim.needs_referees || claim.origins.width() > Doubt::JITTER;
         Some(Check { time, awaits_word, wants_echo })
     }
@@ -258,7 +276,8 @@ impl<T> Group<T> {
     /// Returns whether this copy may store the entries now.
     pub(super) fn check(&self, context: &mut Context<T>, leader: NodeId, term: u64, append: &Append) -> bool {
         let Some(Check { time, awaits_word, wants_echo }) = append.check else { return true };
-        let may_store = !awaits_word && context.clocks.time().abs_diff(time) <= FOLLOWERS_SLACK;
+        let may_store =
+            !awaits_word && context.clocks.time().abs_diff(time) <= Margins::of(context.version).slack;
         if wants_echo || !may_store {
             context.peers.send(leader, self.id, &echo(context.clocks, term, append, !may_store));
         }
@@ -342,15 +361,16 @@ impl<T> Group<T> {
         if let Some((last, asked_at)) = question {
             // Or a time that is ahead would pass once it had come, on a follower's later echo of the same entry.
             let mut is_in_time = echo.index >= REPEATED || echoes.disputed.is_none_or(|it| it <= stored);
-            let first = echoes.agreed + 1;
+            let (first, margins) = (echoes.agreed + 1, Margins::of(context.version));
             for entry in self.agreement.unagreed.iter().filter(|it| (first..=last).contains(&it.index)) {
-                is_in_time &= entry.agrees_with(echo.clock, asked_at);
+                is_in_time &= entry.agrees_with(echo.clock, asked_at, margins);
                 let way_out = echo.clock.saturating_sub(entry.claim.earliest(asked_at));
-                echoes.would_lead_better = way_out > MOST_BEHIND && now - asked_at <= way_out + MOST_BEHIND;
+                echoes.would_lead_better =
+                    way_out > margins.most_behind && now - asked_at <= way_out + margins.most_behind;
                 if is_in_time {
                     (echoes.agreed, echoes.disputed) =
                         (entry.index, echoes.disputed.filter(|&it| it > entry.index));
-                } else if entry.claim.is_refuted_by(echo.clock, asked_at, now) {
+                } else if entry.claim.is_refuted_by(echo.clock, asked_at, now, margins) {
                     echoes.disputed = Some(entry.index);
                     break;
                 }
@@ -391,7 +411,13 @@ impl<T> Group<T> {
         let mut witnesses =
             echoes.iter().filter(|(_, it)| it.agreed >= index).map(|(node, _)| node).peekable();
         let (Referees { machines, needed, .. }, clocks) = (&context.referees, context.clocks);
-        let allows = |origin| entry.agrees_with(clocks.steady.saturating_add_signed(origin), clocks.steady);
+        let allows = |origin| {
+            entry.agrees_with(
+                clocks.steady.saturating_add_signed(origin),
+                clocks.steady,
+                Margins::of(context.version),
+            )
+        };
         // The node's own comparison stands in for referees that it does not reach.
         witnesses.peek().is_some()
             && (!claim.needs_referees

@@ -1,6 +1,7 @@
 //! Writes whose time another clock must agree with.
 
 use tidewell_model::Millis;
+use tidewell_model::version::{SIXTH, Version};
 use tidewell_replica::Claim;
 
 use crate::cluster::{Cluster, STEP_MS};
@@ -15,10 +16,20 @@ enum Fate {
 }
 use Fate::*;
 
-/// What becomes of a write whose leader is so far `behind`. Referees make no difference.
+fn three_at(version: Version) -> Cluster {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    cluster.set_version(version);
+    cluster
+}
+
 fn fate_after(behind: i64, trouble: impl Fn(&mut Cluster)) -> Fate {
+    fate_at(SIXTH, behind, trouble)
+}
+
+/// What becomes of a write whose leader is so far `behind`. Referees make no difference.
+fn fate_at(version: Version, behind: i64, trouble: impl Fn(&mut Cluster)) -> Fate {
     let [plain, refereed] = [false, true].map(|needs_referees| {
-        let mut cluster = Cluster::new(1, 3, 1, usual);
+        let mut cluster = three_at(version);
         cluster.claim = Some(Claim::new(0, needs_referees));
         // The followers have missed nothing.
         (1..3).for_each(|node| cluster.nodes[node].clock_error_ms = behind);
@@ -52,6 +63,12 @@ fn slow_down(cluster: &mut Cluster, from_leader: Millis, to_leader: Millis) {
 #[test]
 fn a_time_passes_only_if_it_is_at_most_900_ms_behind_a_witness_and_500_ahead() {
     let fates = [-600, -450, 850, 950].map(|behind| fate_after(behind, |_| {}));
+    assert_eq!(fates, [Dropped, Released, Released, Dropped]);
+}
+
+#[test]
+fn beside_the_last_release_a_time_passes_only_if_it_is_at_most_600_ms_behind() {
+    let fates = [-600, -450, 550, 650].map(|behind| fate_at(SIXTH - 1, behind, |_| {}));
     assert_eq!(fates, [Dropped, Released, Released, Dropped]);
 }
 
@@ -117,7 +134,7 @@ fn a_way_back_that_stays_slow_hides_no_suspend_of_a_second() {
 
 #[test]
 fn a_leader_whose_way_out_is_too_slow_for_a_witness_makes_way_for_one_that_commits() {
-    let mut cluster = Cluster::new(1, 3, 1, usual);
+    let mut cluster = three_at(SIXTH);
     cluster.claim = Some(Claim::new(0, false));
     let (mut before, mut under_way, until) = (cluster.history.released, Vec::new(), cluster.now + 10_000);
     while cluster.history.released == before {
@@ -139,7 +156,7 @@ fn a_leader_whose_way_out_is_too_slow_for_a_witness_makes_way_for_one_that_commi
 
 /// How long each write takes that is made after such a pause, on links that take so long each way.
 fn commits_over(one_way: Millis, pauses: [Millis; 3]) -> [Millis; 3] {
-    let mut cluster = Cluster::new(1, 3, 1, usual);
+    let mut cluster = three_at(SIXTH);
     cluster.claim = Some(Claim::new(0, false));
     let mut under_way = Vec::new();
     let mut step = |cluster: &mut Cluster| {
@@ -171,7 +188,7 @@ fn a_slow_link_commits_in_one_round_trip_from_the_first_write_and_after_a_quiet_
 
 #[test]
 fn a_link_that_has_long_been_slow_hides_no_suspend_of_a_second() {
-    let mut cluster = Cluster::new(1, 3, 1, usual);
+    let mut cluster = three_at(SIXTH);
     cluster.claim = Some(Claim::new(0, false));
     for (behind, is_released) in [(0, true), (0, true), (200, false)] {
         (1..3).for_each(|node| cluster.nodes[node].clock_error_ms = behind);
@@ -185,7 +202,7 @@ fn a_link_that_has_long_been_slow_hides_no_suspend_of_a_second() {
 
 /// Whether anything is stored of two writes that take it to be so much later than it is.
 fn stores_any(origins: [i64; 2], apart: Millis) -> bool {
-    let mut cluster = Cluster::new(1, 3, 1, usual);
+    let mut cluster = three_at(SIXTH);
     let before = cluster.history.released;
     for origin in origins {
         cluster.claim = Some(Claim::new(origin, false));
@@ -209,7 +226,7 @@ fn a_right_time_does_not_vouch_for_one_that_is_ahead() {
 #[test]
 fn an_entry_is_stored_no_sooner_than_a_tenth_of_a_second_before_its_time() {
     for needs_referees in [false, true] {
-        let mut cluster = Cluster::new(1, 3, 1, usual);
+        let mut cluster = three_at(SIXTH);
         cluster.claim = Some(Claim::new(450, needs_referees));
         let before = cluster.history.released;
         assert!(cluster.begin(0, 0, true));
@@ -222,7 +239,7 @@ fn an_entry_is_stored_no_sooner_than_a_tenth_of_a_second_before_its_time() {
 
 #[test]
 fn an_entry_that_gets_too_few_referees_does_not_hold_up_plain_writes_for_good() {
-    let mut cluster = Cluster::new(1, 3, 1, usual);
+    let mut cluster = three_at(SIXTH);
     cluster.claim = Some(Claim::new(0, true));
     cluster.nodes[0].referees.needed = 3;
     assert!(cluster.begin(0, 0, true));
@@ -236,7 +253,7 @@ fn an_entry_that_gets_too_few_referees_does_not_hold_up_plain_writes_for_good() 
 
 #[test]
 fn an_entry_that_too_few_referees_have_agreed_with_is_dropped_once_all_clocks_have_stepped() {
-    let mut cluster = Cluster::new(1, 3, 1, usual);
+    let mut cluster = three_at(SIXTH);
     cluster.claim = Some(Claim::new(0, true));
     cluster.nodes[0].referees.needed = 3;
     let (before, term) = (cluster.history.released, cluster.core(0).leader(1).unwrap().term());
@@ -248,4 +265,28 @@ fn an_entry_that_too_few_referees_have_agreed_with_is_dropped_once_all_clocks_ha
     cluster.run(5_000);
     let leader = cluster.leader(1).unwrap();
     assert!(cluster.history.released == before && cluster.core(leader).leader(1).unwrap().term() > term);
+}
+
+#[test]
+fn witnesses_that_always_answer_late_are_not_asked_again_and_again() {
+    let mut cluster = three_at(SIXTH);
+    cluster.claim = Some(Claim::new(0, true));
+    let mut under_way = Vec::new();
+    // Each write gets the same time, and so as many heartbeats.
+    let bytes_of_a_write = |_| {
+        assert!(cluster.begin(0, 0, true));
+        let (before, until, mut bytes) = (cluster.history.released, cluster.now + 1_000, 0);
+        while cluster.now < until {
+            cluster.parked = Some(Vec::new());
+            cluster.run(STEP_MS);
+            let (now, sent) = (cluster.now, cluster.parked.take().unwrap());
+            bytes += sent.iter().filter(|it| it.0 == 0).map(|it| it.2.len()).sum::<usize>();
+            under_way.extend(sent.into_iter().map(|it| (now + 220, it)));
+            deliver(&mut cluster, under_way.extract_if(.., |it| it.0 <= now).map(|it| it.1).collect());
+        }
+        assert!(cluster.history.released > before);
+        bytes
+    };
+    let bytes = Vec::from_iter((0..10).map(bytes_of_a_write));
+    assert!(bytes[6..].iter().all(|later| later + 50 < bytes[1]), "{bytes:?}");
 }
