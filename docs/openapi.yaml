@@ -873,6 +873,7 @@ paths:
     put:
       operationId: putFeed
       summary: Add a change feed, or change how long it keeps its changes; 400 if it exists with another prefix
+      parameters: [$ref: "#/components/parameters/key"]
       requestBody:
         content:
           application/json:
@@ -888,6 +889,7 @@ paths:
     delete:
       operationId: removeFeed
       summary: Remove a change feed
+      parameters: [$ref: "#/components/parameters/key"]
       responses:
         "200":
           description: It is gone. `removed` is false if there was none
@@ -1061,7 +1063,8 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     put:
       operationId: addIssuer
-      summary: Take a provider's tokens for one audience, or change what they allow; safe to repeat
+      summary: Take a provider's tokens for one audience, or change what they allow
+      parameters: [$ref: "#/components/parameters/key"]
       description: See `sign-in.md`. It gets 400 if a new provider's keys cannot be fetched, and until an upgrade from 0.5.0 is finalized.
       requestBody:
         required: true
@@ -1073,8 +1076,9 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     delete:
       operationId: removeIssuer
-      summary: Refuse a provider's tokens; safe to repeat
+      summary: Refuse a provider's tokens
       parameters:
+        - $ref: "#/components/parameters/key"
         - { name: url, in: query, required: true, schema: { type: string } }
         - { name: audience, in: query, schema: { type: string }, description: "Without it, all are removed" }
       responses:

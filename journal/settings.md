@@ -15,5 +15,6 @@ Options marked *reasoned* were not built.
 - Each lane commits the settings in its shard's own rows before it acts on them. A new leader with an older map therefore never goes back, and both halves of a split have them.
 - A change is confirmed once it has been pushed to every lane. That makes "new spaces have it from now on" a promise, and a shard that is away delays only the answer.
 - Backups hold spaces, and not the control group. So the lane of the space `.releases` keeps a copy there, and a whole restore puts that back.
+- Setting a value twice looked harmless, so changes had no keys. But a request that waited in a frozen node, and that its client had long repeated elsewhere, took effect again when the node woke. On real nodes that undid a rollback, put a replaced secret back, revived a removed issuer and removed a feed. The record now has the keys of its last 1,000 changes, about 11 bytes each. Keys within each value would go with a value that is removed.
 
 The price is a bound of 1 MiB, since every node gets all of it with each change. Anything large is kept elsewhere and named by its hash, as a release's code is.

@@ -139,8 +139,8 @@ export class Admin {
   }
 
   /** Takes a provider's tokens for one audience, or changes what they allow. */
-  addIssuer(terms: IssuerTerms, options: CallOptions = {}): Promise<Issuer> {
-    return this.#request(
+  addIssuer(terms: IssuerTerms, options: WriteOptions = {}): Promise<Issuer> {
+    return this.#write(
       { method: "PUT", path: "/v1/issuers", body: stringify(terms), gives: "keys" },
       options,
     );
@@ -157,9 +157,9 @@ export class Admin {
   }
 
   /** Without `audience`, for all of them. */
-  async removeIssuer(url: string, options: CallOptions & { audience?: string } = {}): Promise<void> {
+  async removeIssuer(url: string, options: WriteOptions & { audience?: string } = {}): Promise<void> {
     const path = `/v1/issuers?${new URLSearchParams({ url, audience: options.audience ?? "" })}`;
-    await this.#request({ method: "DELETE", path, gives: "removed" }, options);
+    await this.#write({ method: "DELETE", path, gives: "removed" }, options);
   }
 
   /** In order of name. */
@@ -170,14 +170,14 @@ export class Admin {
   /** Adds a change feed, or changes how long one keeps its changes. A new one keeps them for a day by default. */
   async addFeed(
     name: string,
-    options: CallOptions & { prefix?: string; keepMs?: number } = {},
+    options: WriteOptions & { prefix?: string; keepMs?: number } = {},
   ): Promise<Feed> {
     const body = stringify({ prefix: options.prefix, keepMs: options.keepMs });
-    return this.#request({ method: "PUT", path: feedAt(name), body, gives: "keepMs" }, options);
+    return this.#write({ method: "PUT", path: feedAt(name), body, gives: "keepMs" }, options);
   }
 
-  async removeFeed(name: string, options: CallOptions = {}): Promise<void> {
-    await this.#request({ method: "DELETE", path: feedAt(name), gives: "removed" }, options);
+  async removeFeed(name: string, options: WriteOptions = {}): Promise<void> {
+    await this.#write({ method: "DELETE", path: feedAt(name), gives: "removed" }, options);
   }
 
   /** A feed's pages, some of which may be empty. A token with the right `feed:NAME` will do. */

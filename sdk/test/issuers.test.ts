@@ -77,6 +77,25 @@ for (const algorithm of ["RS256", "ES256", "EdDSA"]) {
   });
 }
 
+test("a late copy of a change of issuers or feeds undoes no later one, and has its first answer", async (t) => {
+  const { provider, admin } = await start(t);
+  const addIssuer = (key?: string) => admin.addIssuer({ url: provider.url, ...TERMS }, { key });
+  const counts = async () => [(await admin.issuers().next()).done ? 0 : 1, (await admin.feeds()).length];
+
+  const additions = async () => [(await addIssuer("a")).space, await admin.addFeed("f", { key: "b" })];
+  const removals = async () => {
+    await admin.removeIssuer(provider.url, { key: "c" });
+    await admin.removeFeed("f", { key: "d" });
+  };
+  const first = await additions();
+  await removals();
+  assert.deepEqual([await additions(), await counts()], [first, [0, 0]]);
+
+  await Promise.all([addIssuer(), admin.addFeed("f")]);
+  await removals();
+  assert.deepEqual(await counts(), [1, 1]);
+});
+
 test("a provider's token gets the issuer's rights and no more, whatever it says", async (t) => {
   const { provider, cluster, add, ask } = await start(t);
   await add();

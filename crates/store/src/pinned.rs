@@ -62,4 +62,5 @@ enum Kind {
     Rollout(tidewell_model::release::Rollout),
     Adopted(format::releases::Adopted),
     Kept(format::releases::Kept),
+    Answers(tidewell_model::settings::Answers),
 }

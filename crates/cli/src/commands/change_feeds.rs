@@ -9,7 +9,7 @@ use tidewell_model::{Json, Millis, Name};
 use ureq::http::Method;
 
 use super::connection::Connection;
-use crate::client::Request;
+use crate::client::{Request, fresh_key};
 use crate::output;
 
 #[derive(clap::Args)]
@@ -58,7 +58,8 @@ impl Listed {
 impl ChangeFeeds {
     pub fn run(self) -> Result<()> {
         let (client, as_json) = (self.connection.open()?, self.connection.json);
-        let request = |method, name: &Name| Request::new(method, format!("/v1/feeds/{name}")).repeatable();
+        let request =
+            |method, name: &Name| Request::new(method, format!("/v1/feeds/{name}")).key(fresh_key());
         match self.action {
             Some(Action::Add { name, prefix, keep }) => {
                 let keep = keep.map(|keep| Millis::try_from(keep.as_millis()).unwrap_or(Millis::MAX));

@@ -6,7 +6,7 @@ use ureq::http::Method;
 
 use super::connection::Connection;
 use super::pages::{self, cell};
-use crate::client::{Client, Request, encode};
+use crate::client::{Client, Request, encode, fresh_key};
 use crate::output;
 
 const PATH: &str = "/v1/issuers";
@@ -80,7 +80,7 @@ impl Issuers {
                 (Request::new(Method::DELETE, path), format!("Removed {issuer}"))
             }
         };
-        let reply = client.call(&request.repeatable())?;
+        let reply = client.call(&request.key(fresh_key()))?;
         output::line(if as_json { reply.text } else { done })
     }
 }

@@ -9,7 +9,7 @@ use tidewell_model::{ApiError, ErrorCode, Millis, Name, Text, limits};
 use super::{Answer, name, ok, settings};
 use crate::Gateway;
 use crate::auth::Claims;
-use crate::http::{Upload, bad_request, parse_object};
+use crate::http::{Headers, Upload, bad_request, parse_object};
 
 const WISH_BYTES: usize = 4 << 10;
 const USUAL_KEEP: Millis = 24 * 3_600_000;
@@ -49,7 +49,13 @@ pub async fn list(gateway: &Gateway, claims: &Claims) -> Answer {
     Ok(ok(&json!({ "feeds": Vec::from_iter(all.all().map(shown)) })))
 }
 
-pub async fn put(gateway: &Gateway, claims: &Claims, encoded: &str, body: &mut Upload<'_>) -> Answer {
+pub async fn put(
+    gateway: &Gateway,
+    claims: &Claims,
+    headers: &Headers<'_>,
+    encoded: &str,
+    body: &mut Upload<'_>,
+) -> Answer {
     claims.require_admin()?;
     let (name, text) = (name(encoded)?, body.read("the feed", WISH_BYTES).await?);
     let Wish { prefix, keep_ms } = parse_object(if text.is_empty() { b"{}" } else { &text })?;
@@ -60,7 +66,8 @@ pub async fn put(gateway: &Gateway, claims: &Claims, encoded: &str, body: &mut U
         return Err(bad_request("a feed keeps its changes for at least a second, and at most 366 days"));
     }
     let new_id = digest(&(gateway.calls.boot, gateway.backend.mono(), &name));
-    let all = settings::change_all(gateway, |all| {
+    let once = settings::digest_of(headers, ("feed", &name, &prefix, keep_ms))?;
+    let added = settings::change_once(gateway, once, |all| {
         let (id, keep) = match all.get::<ChangeFeed>(&name) {
             Some(old) if old.prefix == prefix => (old.id, old.keep),
             Some(old) => {
@@ -76,21 +83,22 @@ pub async fn put(gateway: &Gateway, claims: &Claims, encoded: &str, body: &mut U
             }
             None => (new_id, USUAL_KEEP),
         };
-        all.set(&name, Some(&ChangeFeed { id, prefix: prefix.clone(), keep: keep_ms.unwrap_or(keep) }));
-        Ok(())
+        let keep = keep_ms.unwrap_or(keep);
+        all.set(&name, Some(&ChangeFeed { id, prefix: prefix.clone(), keep }));
+        Ok(keep)
     });
-    let added = all.await?.get(&name).ok_or_else(|| no_such_feed(&name))?;
-    Ok(ok(&shown((name.as_str().into(), added))))
+    let (_, keep_ms) = added.await?;
+    Ok(ok(&Shown { name: name.as_str().into(), prefix, keep_ms }))
 }
 
-/// A repeat succeeds too, and says that there was none.
-pub async fn remove(gateway: &Gateway, claims: &Claims, encoded: &str) -> Answer {
+/// It succeeds even if there is none.
+pub async fn remove(gateway: &Gateway, claims: &Claims, headers: &Headers<'_>, encoded: &str) -> Answer {
     claims.require_admin()?;
-    let (name, mut removed) = (name(encoded)?, false);
-    settings::change(gateway, &name, |old: Option<ChangeFeed>| {
-        removed |= old.is_some();
-        Ok(None)
-    })
-    .await?;
-    Ok(ok(&json!({ "removed": removed })))
+    let name = name(encoded)?;
+    let removal = settings::change_once(gateway, settings::digest_of(headers, ("no feed", &name))?, |all| {
+        let count = all.get::<ChangeFeed>(&name).is_some().into();
+        all.set::<ChangeFeed>(&name, None);
+        Ok(count)
+    });
+    Ok(ok(&json!({ "removed": removal.await?.1 > 0 })))
 }

@@ -10,7 +10,7 @@ use super::{Answer, ok, settings};
 use crate::Gateway;
 use crate::auth::issuers::{Adoption, Issuer, Terms, canonical, keys};
 use crate::auth::{Claims, Rights};
-use crate::http::{Upload, bad_request, parse_object, query_params};
+use crate::http::{Headers, Upload, bad_request, parse_object, query_params};
 
 const BODY_BYTES: usize = 16 << 10;
 
@@ -33,21 +33,26 @@ pub async fn list(gateway: &Gateway, claims: &Claims, query: &str) -> Answer {
     query_params(query, ["after"])?;
     let mut all = Vec::new();
     for (url, issuer) in settings::current(gateway).await?.all::<Issuer>() {
-        all.extend(issuer.audiences.keys().map(|audience| show(gateway, &url, &issuer, audience)));
+        all.extend(
+            issuer
+                .audiences
+                .iter()
+                .map(|(audience, terms)| show(gateway, (&url, audience), terms, &issuer.keys)),
+        );
     }
     Ok(ok(&json!({ "issuers": all, "next": null })))
 }
 
-fn show(gateway: &Gateway, url: &str, issuer: &Issuer, audience: &str) -> Value {
-    let Terms { space, user, can, claims, tenant, .. } = &issuer.audiences[audience];
-    let keys = issuer.keys.iter().map(|key| json!({ "id": key.id, "algorithm": key.algorithm() }));
+fn show(gateway: &Gateway, (url, audience): (&str, &str), terms: &Terms, keys: &[keys::Key]) -> Value {
+    let Terms { space, user, can, claims, tenant, .. } = terms;
+    let keys = keys.iter().map(|key| json!({ "id": key.id, "algorithm": key.algorithm() }));
     json!({
         "url": url, "audience": audience, "space": space, "user": user, "can": can, "claims": claims,
         "tenant": tenant, "keys": Vec::from_iter(keys), "trouble": gateway.tokens.issuers.trouble_with(url),
     })
 }
 
-pub async fn add(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) -> Answer {
+pub async fn add(gateway: &Gateway, claims: &Claims, headers: &Headers<'_>, body: &mut Upload<'_>) -> Answer {
     claims.require_admin()?;
     let Addition { url, audience, space, user, can, claims, tenant } =
         parse_object(&body.read("the issuer", BODY_BYTES).await?)?;
@@ -67,7 +72,8 @@ pub async fn add(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) -> A
         fetched => fetched.ok(),
     };
     let adoption = Adoption::now(&*gateway.backend)?;
-    let stored = settings::change_all(gateway, |all| {
+    let once = settings::digest_of(headers, ("issuer", url, audience, &terms))?;
+    let (stored, _) = settings::change_once(gateway, once, |all| {
         keep_users_apart(all, url, &terms)?;
         let new = || Issuer { audiences: Default::default(), keys: Vec::new(), adoption };
         let mut issuer = all.get(url).unwrap_or_else(new);
@@ -82,11 +88,12 @@ pub async fn add(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) -> A
         };
         issuer.audiences.insert(audience.into(), Terms { tenant_since, ..terms.clone() });
         all.set(url, Some(&issuer));
-        Ok(())
+        Ok(0)
     })
     .await?;
     gateway.tokens.issuers.learn(&stored);
-    Ok(ok(&show(gateway, url, &stored.get(url).expect("the change is included"), audience)))
+    let keys = stored.get::<Issuer>(url).map(|it| it.keys).unwrap_or_default();
+    Ok(ok(&show(gateway, (url, audience), &terms, &keys)))
 }
 
 /// Each provider chooses its users' names by itself.
@@ -102,16 +109,18 @@ fn keep_users_apart(all: &Settings, url: &str, terms: &Terms) -> Result<(), ApiE
     }
 }
 
-pub async fn remove(gateway: &Gateway, claims: &Claims, query: &str) -> Answer {
+pub async fn remove(gateway: &Gateway, claims: &Claims, headers: &Headers<'_>, query: &str) -> Answer {
     claims.require_admin()?;
     let [url, audience] = query_params(query, ["url", "audience"])?;
-    let (url, mut removed) = (url.ok_or_else(|| bad_request("give the issuer's `url`"))?, 0);
-    let stored = settings::change(gateway, canonical(&url), |old: Option<Issuer>| {
-        let Some(mut issuer) = old else { return Ok(None) };
+    let url = url.ok_or_else(|| bad_request("give the issuer's `url`"))?;
+    let url = canonical(&url);
+    let once = settings::digest_of(headers, ("no issuer", url, &audience))?;
+    let (stored, removed) = settings::change_once(gateway, once, |all| {
+        let Some(mut issuer) = all.get::<Issuer>(url) else { return Ok(0) };
         let count = issuer.audiences.len();
         issuer.audiences.retain(|it, _| audience.as_ref().is_some_and(|only| only != it));
-        removed = count - issuer.audiences.len();
-        Ok(Some(issuer).filter(|it| !it.audiences.is_empty()))
+        all.set(url, Some(&issuer).filter(|it| !it.audiences.is_empty()));
+        Ok((count - issuer.audiences.len()) as u64)
     })
     .await?;
     gateway.tokens.issuers.learn(&stored);

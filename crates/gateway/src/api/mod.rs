@@ -292,13 +292,17 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Head<'_>, body: &mut
         Route::Cluster => Box::pin(cluster::status(gateway, &*admit()?)).await,
         Route::ClusterHistory => Box::pin(cluster::history(gateway, &*admit()?, query)).await,
         Route::Issuers => Box::pin(issuers::list(gateway, &*admit()?, query)).await,
-        Route::AddIssuer => Box::pin(issuers::add(gateway, &*admit()?, body)).await,
-        Route::RemoveIssuer => Box::pin(issuers::remove(gateway, &*admit()?, query)).await,
+        Route::AddIssuer => Box::pin(issuers::add(gateway, &*admit()?, &head.headers, body)).await,
+        Route::RemoveIssuer => Box::pin(issuers::remove(gateway, &*admit()?, &head.headers, query)).await,
         Route::Spaces => Box::pin(spaces::list(gateway, &*admit()?, query)).await,
         Route::AllUsage => Box::pin(usage::of_all(gateway, &*admit()?, query)).await,
         Route::ChangeFeeds => Box::pin(change_feeds::list(gateway, &*admit()?)).await,
-        Route::PutChangeFeed(name) => Box::pin(change_feeds::put(gateway, &*admit()?, name, body)).await,
-        Route::RemoveChangeFeed(name) => Box::pin(change_feeds::remove(gateway, &*admit()?, name)).await,
+        Route::PutChangeFeed(name) => {
+            Box::pin(change_feeds::put(gateway, &*admit()?, &head.headers, name, body)).await
+        }
+        Route::RemoveChangeFeed(name) => {
+            Box::pin(change_feeds::remove(gateway, &*admit()?, &head.headers, name)).await
+        }
         Route::Changes(name) => Box::pin(changes::page(gateway, &*admit()?, name, query, body)).await,
         Route::Found => Box::pin(cluster::found(gateway, &*admit()?)).await,
         Route::Finalize => Box::pin(cluster::finalize(gateway, &*admit()?)).await,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures_util::TryStreamExt;
+use serde::Serialize;
 use tidewell_model::caller::Call;
 use tidewell_model::cluster::{Answer, Question};
 use tidewell_model::request::Response;
@@ -10,9 +11,12 @@ use tidewell_model::settings::{Setting, Settings};
 use tidewell_model::{ApiError, ErrorCode};
 
 use super::all_shards::ask_all_shards;
+use super::change_feeds::digest;
 use super::cluster::ask;
+use super::scope::idempotency_key;
 use crate::Gateway;
 use crate::calls::{unavailable, wrong_response};
+use crate::http::Headers;
 
 /// How often a change is made anew because another came first.
 const ATTEMPTS: usize = 16;
@@ -39,6 +43,31 @@ pub async fn change<T: Setting>(
     mut new: impl FnMut(Option<T>) -> Result<Option<T>, ApiError>,
 ) -> Result<Arc<Settings>, ApiError> {
     change_all(gateway, |all| new(all.get(name)).map(|value| all.set(name, value.as_ref()))).await
+}
+
+/// Of the request's idempotency key, if it has one, with what it asks for.
+pub fn digest_of(headers: &Headers<'_>, wish: impl Serialize) -> Result<Option<u64>, ApiError> {
+    Ok(idempotency_key(headers)?.map(|key| digest(&(key, wish))))
+}
+
+/// [`change_all`] for a client, whose request may come again after later changes. A repeat changes nothing, and gets the
+/// number that `edit` first gave.
+pub async fn change_once(
+    gateway: &Gateway,
+    digest: Option<u64>,
+    mut edit: impl FnMut(&mut Settings) -> Result<u64, ApiError>,
+) -> Result<(Arc<Settings>, u64), ApiError> {
+    let mut answer = 0;
+    let stored = change_all(gateway, |all| {
+        if let Some(first) = digest.and_then(|it| all.first_answer(it)) {
+            answer = first;
+            return Ok(());
+        }
+        answer = edit(all)?;
+        digest.into_iter().for_each(|it| all.keep_answer(it, answer));
+        Ok(())
+    });
+    Ok((stored.await?, answer))
 }
 
 /// `edit` runs again if another change comes first. Returns once every shard has committed the result.

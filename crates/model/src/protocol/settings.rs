@@ -13,17 +13,28 @@ use crate::{ApiError, ErrorCode, Text, wire};
 
 /// Of all names and values together. Each change sends them all to every node.
 pub const SETTINGS_BYTES: usize = 1 << 20;
+/// A late copy of a request must not undo the changes that have followed it.
+const KEPT_ANSWERS: usize = 1_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Topic {
     Releases,
     Feeds,
     Issuers,
+    Answers,
 }
 
 /// What a topic has under each name. Its layout is stored, so its crate pins it.
 pub trait Setting: Serialize + DeserializeOwned {
     const TOPIC: Topic;
+}
+
+/// Those of the last changes that came with idempotency keys, oldest first, each under its request's digest.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answers(Vec<(u64, u64)>);
+
+impl Setting for Answers {
+    const TOPIC: Topic = Topic::Answers;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +89,18 @@ impl Settings {
             Some(value) => drop(self.entries.insert(key, Entry { since: 0, value })),
             None => drop(self.entries.remove(&key)),
         }
+    }
+
+    pub fn first_answer(&self, digest: u64) -> Option<u64> {
+        self.get::<Answers>("")?.0.into_iter().find(|&(own, _)| own == digest).map(|(_, answer)| answer)
+    }
+
+    /// In a copy that is to be proposed.
+    pub fn keep_answer(&mut self, digest: u64, answer: u64) {
+        let Answers(mut all) = self.get("").unwrap_or_default();
+        all.push((digest, answer));
+        all.drain(..all.len().saturating_sub(KEPT_ANSWERS));
+        self.set("", Some(&Answers(all)));
     }
 
     /// Takes all values of another cluster's, in a copy that is to be proposed.

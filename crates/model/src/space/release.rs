@@ -17,8 +17,6 @@ use crate::{ApiError, CodeHash, ErrorCode, Name, SpaceHash, Text, UnixMs, ids};
 
 /// Of each prefix.
 pub const KEPT_RELEASES: u64 = 100;
-/// Of each prefix. A late copy of a request must not undo the changes that have followed it.
-const KEPT_KEYS: usize = 100;
 /// Of the spaces that cannot take a release, so many are named.
 pub const NAMED_REFUSALS: usize = 20;
 /// Why a release has to be added again.
@@ -101,8 +99,6 @@ pub struct Rollout {
     pub trial: Option<(Arc<Release>, Share)>,
     /// As the store has encrypted them.
     pub secrets: BTreeMap<Name, Bytes>,
-    /// The last changes that came with idempotency keys, oldest first. Each is a digest, with the release that it named.
-    keys: Vec<(u64, u64)>,
     /// How often a release has been put in force.
     rounds: u64,
 }
@@ -112,16 +108,6 @@ impl Setting for Rollout {
 }
 
 impl Rollout {
-    /// The number of the release that the change with this digest has put in force, or 0 if it was of another kind.
-    pub fn first_answer(&self, digest: Option<u64>) -> Option<u64> {
-        self.keys.iter().find(|(own, _)| Some(*own) == digest).map(|&(_, number)| number)
-    }
-
-    pub fn keep_answer(&mut self, digest: Option<u64>, number: u64) {
-        self.keys.extend(digest.map(|digest| (digest, number)));
-        self.keys.drain(..self.keys.len().saturating_sub(KEPT_KEYS));
-    }
-
     /// It ends any other trial.
     pub fn begin(&mut self, release: Arc<Release>, share: Share) {
         self.rounds += 1;

@@ -9,7 +9,7 @@ mod progress;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use serde_json::json;
 use serde_json::value::RawValue;
 use tidewell_model::bounds::{Bounds, Can, Limits};
@@ -25,7 +25,7 @@ pub use self::preview::show_stranded;
 pub use self::progress::{list, prefixes};
 use super::programs::{check_accept_from, parse_config};
 use super::project::{self, Sourced};
-use super::scope::idempotency_key;
+use super::settings::digest_of;
 use super::{Answer, name, ok, secrets, settings};
 use crate::Gateway;
 use crate::auth::Claims;
@@ -144,7 +144,7 @@ pub async fn deploy(
     let settings = settings::current(gateway).await?;
     let rollout = settings.get::<Rollout>(&prefix).unwrap_or_default();
     let digest = digest_of(headers, ("release", &text[..]))?;
-    if rollout.first_answer(digest).is_some() {
+    if digest.is_some_and(|it| settings.first_answer(it).is_some()) {
         // The first copy may not have got as far as telling the shards.
         return answer_in_force(&prefix, change(gateway, (&prefix, digest), |_| 0).await?, share);
     }
@@ -210,36 +210,21 @@ async fn numbers_in_use(
     Ok((tally.unread == 0).then(|| tally.releases.into_keys().chain(in_force).collect()))
 }
 
-/// Of the request's idempotency key, if it has one, with what it asks for.
-fn digest_of(headers: &Headers<'_>, wish: impl Serialize) -> Result<Option<u64>, ApiError> {
-    let digest = |key| {
-        let hash = blake3::hash(&postcard::to_stdvec(&(key, wish)).expect("requests encode into memory"));
-        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32"))
-    };
-    Ok(idempotency_key(headers)?.map(digest))
-}
-
 /// Does nothing if the digest is known. `edit` gives the number of the release that it names, and so does this.
 async fn change(
     gateway: &Gateway,
     (prefix, digest): (&str, Option<u64>),
     edit: impl Fn(&mut Rollout) -> u64,
 ) -> Result<u64, ApiError> {
-    let mut answer = 0;
-    let changed = |old: Option<Rollout>| {
+    let changed = settings::change_once(gateway, digest, |all| {
+        let old = all.get::<Rollout>(prefix);
         let mut new = old.clone().unwrap_or_default();
-        if let Some(first) = new.first_answer(digest) {
-            answer = first;
-            return Ok(old);
-        }
-        answer = edit(&mut new);
+        let answer = edit(&mut new);
         // An emptied one stays, so that its spaces are still counted and their code is kept.
-        let is_kept = old.is_some() || new != Rollout::default();
-        new.keep_answer(digest, answer);
-        Ok(is_kept.then_some(new))
-    };
-    settings::change(gateway, prefix, changed).await?;
-    Ok(answer)
+        all.set(prefix, (old.is_some() || new != Rollout::default()).then_some(&new));
+        Ok(answer)
+    });
+    Ok(changed.await?.1)
 }
 
 /// For a change that names no release.
@@ -282,7 +267,8 @@ pub async fn roll_back(
         None => ask_for_release(gateway, ReleaseRequest::Get(prefix.clone(), to)).await?,
     };
     if !dry_run {
-        return put_in_force(gateway, digest_of(headers, ("rollback", to))?, release, Share::ALL).await;
+        return put_in_force(gateway, digest_of(headers, ("rollback", &prefix, to))?, release, Share::ALL)
+            .await;
     }
     rollout.begin(release, Share::ALL);
     proposal.set(&prefix, Some(&rollout));
@@ -296,7 +282,7 @@ pub async fn end(gateway: &Gateway, claims: &Claims, headers: &Headers<'_>, quer
     if settings::current(gateway).await?.get::<Rollout>(&prefix).is_none() {
         return Err(ApiError::new(ErrorCode::NotFound, format!("the prefix {prefix:?} has had no release")));
     }
-    amend(gateway, (&prefix, digest_of(headers, "end")?), |rollout| {
+    amend(gateway, (&prefix, digest_of(headers, ("end", &prefix))?), |rollout| {
         (rollout.base, rollout.trial) = (None, None)
     })
     .await
@@ -318,7 +304,7 @@ pub async fn put_secret(
     let ReleaseAnswer::Encrypted(row) = ask_library(gateway, ReleaseRequest::Encrypt(value)).await? else {
         return Err(wrong_response());
     };
-    amend(gateway, (&prefix, digest_of(headers, ("secret", &name, &row))?), |rollout| {
+    amend(gateway, (&prefix, digest_of(headers, ("secret", &prefix, &name, &row))?), |rollout| {
         drop(rollout.secrets.insert(name.clone(), row.clone()))
     })
     .await
@@ -332,8 +318,8 @@ pub async fn delete_secret(
     query: &str,
 ) -> Answer {
     claims.require_admin()?;
-    let name = name(secret)?;
-    amend(gateway, (&prefix_in(query)?, digest_of(headers, ("no secret", &name))?), |rollout| {
+    let (name, prefix) = (name(secret)?, prefix_in(query)?);
+    amend(gateway, (&prefix, digest_of(headers, ("no secret", &prefix, &name))?), |rollout| {
         drop(rollout.secrets.remove(&name))
     })
     .await
