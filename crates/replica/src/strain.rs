@@ -9,7 +9,7 @@ pub(crate) struct Strain {
     /// See [`Engine::is_full`] and [`Engine::is_brimming`].
     pub is_full: bool,
     pub is_brimming: bool,
-    full_at: Millis,
+    full_at: Option<Millis>,
     progress: u64,
     /// When it last had room, or got on with its work.
     moved_at: Millis,
@@ -29,13 +29,19 @@ impl Strain {
             self.open_at = now;
         }
         if self.is_full {
-            self.full_at = now;
+            self.full_at = Some(now);
         }
         before != (self.is_full, self.is_brimming)
     }
 
     pub fn was_full_within(&self, span: Millis, now: Millis) -> bool {
-        now < self.full_at + span
+        self.full_at.is_some_and(|at| now < at + span)
+    }
+
+    /// Says whether it did, which it does not while it is full.
+    pub fn forget(&mut self) -> bool {
+        self.full_at.take_if(|_| !self.is_full);
+        !self.is_full
     }
 
     pub fn is_behind_for(&self, span: Millis, now: Millis) -> bool {

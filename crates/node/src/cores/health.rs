@@ -132,6 +132,10 @@ impl Health {
         }
     }
 
+    pub fn forget_waits(&mut self) {
+        *self = Self { stolen: self.stolen, now: self.now, settles_at: self.settles_at, ..Self::default() };
+    }
+
     pub fn on_takeover(&mut self) {
         self.settles_at = self.now + SETTLING;
     }
@@ -195,6 +199,14 @@ mod tests {
         assert_eq!(kept(0.4, 60_000, 10), (4, Appetite::Sated));
         assert_eq!(kept(0.27, 60_000, 10), (5, Appetite::Sated));
         assert_eq!([kept(0.4, 60_000, 3).0, kept(0.4, 60_000, 150).0], [8, 0]);
+    }
+
+    #[test]
+    fn a_node_that_was_slow_while_it_caught_up_is_willing_once_it_has() {
+        let health = &mut Health::default();
+        assert!(run(health, 3_000, 400, [0; 2]).is_some());
+        health.forget_waits();
+        assert_eq!((health.appetite(), health.slack()), (Appetite::Willing, MOST_SLACK as u16));
     }
 
     #[test]

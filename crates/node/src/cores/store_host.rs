@@ -98,6 +98,8 @@ pub struct StoreHost<E: Engine> {
     now: Duration,
     timers_at: Millis,
     has_let_go: bool,
+    /// It has caught up since its start, and its engine has taken all that in.
+    has_digested_start: bool,
     /// See [`Activity::room`].
     room: Option<u64>,
     disk_bytes: u64,
@@ -139,6 +141,7 @@ impl<E: Engine> StoreHost<E> {
             now,
             timers_at: 0,
             has_let_go: false,
+            has_digested_start: false,
             room: None,
             disk_bytes: 0,
             smallest_disk: None,
@@ -189,6 +192,11 @@ impl<E: Engine> StoreHost<E> {
     /// Several times a second. `own_delay` is as a lane's, and `stolen` is the share of the cores' time that their host withholds.
     pub fn note_vitals(&mut self, own_delay: Millis, lanes: &[Vitals], stolen: f32) {
         self.replicas.set_delay(lanes.iter().map(|it| it.delay + it.queue_wait).fold(own_delay, Millis::max));
+        // In a rolling restart the next store stops now, and this one must not seem unfit for its shards.
+        if !self.has_digested_start && self.steering.has_caught_up && self.replicas.forget_strain() {
+            self.has_digested_start = true;
+            self.succession.health.forget_waits();
+        }
         // Until then it is slow because it replays its log.
         if self.steering.has_rejoined {
             let copies = self.replicas.held().filter(|&(group, _)| group != CONTROL_GROUP).count();

@@ -75,6 +75,11 @@ impl<E: Engine, T> Replicas<E, T> {
         self.context.strain.was_full_within(2 * self.context.config.quiet_ms, self.context.now)
     }
 
+    /// Forgets that the engine has been full, unless it still is. Says whether it did.
+    pub fn forget_strain(&mut self) -> bool {
+        self.context.strain.forget()
+    }
+
     /// For how long the log has waited for a sync to end.
     pub fn sync_wait(&self) -> Millis {
         self.context.log.unsynced_for

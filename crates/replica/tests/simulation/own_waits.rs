@@ -70,6 +70,18 @@ fn a_snapshot_goes_on_where_it_was_after_a_moment_without_room() {
 }
 
 #[test]
+fn a_full_engine_can_be_forgotten_only_once_it_has_room_again() {
+    let mut cluster = with_half_a_new_copy();
+    cluster.nodes[3].disk.engine.clog(true);
+    cluster.run(10_000);
+    assert!(!cluster.core(3).forget_strain() && cluster.core(3).stalls());
+    cluster.nodes[3].disk.engine.clog(false);
+    cluster.run(10_000);
+    assert!(cluster.core(3).stalls());
+    assert!(cluster.core(3).forget_strain() && !cluster.core(3).stalls());
+}
+
+#[test]
 fn a_copy_whose_engine_stands_still_is_reported_as_stuck() {
     let mut cluster = with_half_a_new_copy();
     cluster.nodes[3].disk.engine.clog(true);
