@@ -24,6 +24,7 @@ pub mod resting;
 mod scouting;
 mod scouts;
 pub mod seeds;
+mod seeds_ahead;
 pub mod shields;
 pub mod slice;
 mod spare;
@@ -55,7 +56,7 @@ pub struct Scheduler {
     lead: lead::Lead,
     long: Rare<long::LongRuns>,
     reruns: Rare<reruns::Reruns>,
-    seeds_ahead: Rare<seeds::SeedsAhead>,
+    seeds_ahead: Rare<seeds_ahead::SeedsAhead>,
     /// Those of them whose runs used up a time slice.
     preempted: VecDeque<JobId>,
     resting: resting::Resting,
@@ -148,7 +149,7 @@ impl Scheduler {
         self.queue.bytes()
             + self.queue.table_bytes()
             + self.jobs.len() * size_of::<Job>()
-            + self.seeds_ahead.used().map_or(0, seeds::SeedsAhead::bytes)
+            + self.seeds_ahead.used().map_or(0, seeds_ahead::SeedsAhead::bytes)
     }
 
     pub fn trade(&mut self, spare: &mut Self, trade: Trade) {

@@ -8,6 +8,7 @@ use tidewell_model::{CodeHash, DocId, HashSet, Millis, Name, mark};
 
 use super::Scheduler;
 use super::job::{Losses, Task, Wait};
+use super::seeds_ahead::find_seed;
 use crate::cache::{Cell, CellIx, Edge, JobId};
 use crate::context::Context;
 use crate::loader::{Waiter, Want};
@@ -146,8 +147,8 @@ impl Scheduler {
         id: JobId,
         hash: CodeHash,
     ) -> Option<Arc<Code>> {
-        let mut loads = Vec::from_iter(self.find_seed(view, id));
         let job = self.jobs.get_mut(id.0).expect("the job has not ended");
+        let mut loads = Vec::from_iter(find_seed(&mut self.seeds_ahead, &self.queue, view, id, job));
         job.code = job.code.take().filter(|code| code.hash == hash).or_else(|| cx.code(runner, &hash));
         if job.code.is_none() {
             loads.push(Want::Code(hash));
