@@ -129,4 +129,5 @@ For keys, marks and headers, [the call waits](waiting-for-the-disk.md).
   One merge after each batch now measures what such merges free.
 - **That files should shrink with the free disk, as before.** At 2,000 files, listing them was most of compaction. On a disk with 130 MB to spare, each batch of 9 MB made hundreds of files, and the store refused its own spaces for 90 s.
   Files now stay larger, small neighbours are joined, and two batches that wait go as one. The same traffic then had no refusal.
+- **That any two batches may go as one.** A file that is larger than a batch counts as one, so a third, tiny file could double the job after the room for it had been given away. Only the size that is fitted to the free disk is now doubled.
 - **That an import should wait for compaction to catch up.** Writers can keep it behind for good, and a move of 6 MB then took two minutes.

@@ -49,8 +49,9 @@ impl Planner<'_> {
     }
 
     /// Two batches that wait go as one, since most of a small batch's cost is in its job for each stack.
+    /// Only what is fitted to the free disk is doubled. Nobody has kept room for a second file that is larger.
     fn most_merged_bytes(&self) -> u64 {
-        self.batch_bytes() * if self.fill() >= 2.0 { 2 } else { 1 }
+        self.batch_bytes().max(self.limits.batch_bytes * if self.fill() >= 2.0 { 2 } else { 1 })
     }
 
     /// The oldest new files.
@@ -166,8 +167,9 @@ impl Planner<'_> {
         let stacks = self.files.stacks.iter().map(|stack| {
             let after_a_split = stack.runs().flat_map(|run| run.iter().map(|file| file.bytes).max()).sum();
             let merged = stack.bytes.min(self.limits.stack_bytes().max(after_a_split));
-            // Rows may compress worse among new neighbours, and more files have more indexes.
-            merged + merged / 16
+            // Rows may compress worse among new neighbours, and more files have more indexes. A small lone file gets neither.
+            let may_grow = stack.files.len() > 1 || stack.bytes > self.limits.file_bytes;
+            merged + if may_grow { merged / 16 } else { 0 }
         });
         let new = bytes_of(&self.files.new);
         new.min(self.most_merged_bytes()).max(new.min(self.batch_bytes()) + stacks.max().unwrap_or(0))
@@ -186,4 +188,33 @@ fn runs_to_merge(runs: &[&[File]], is_hurried: bool) -> usize {
         next as f64 <= ratio * merged as f64 && !(is_hurried && merged + next > HURRIED_GROWTH * sizes[0])
     };
     2 + (2..sizes.len()).take_while(goes_on).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A store keeps no more for its buffered rows than their file, and as much again.
+    #[test]
+    fn on_a_tight_disk_a_new_file_raises_the_claim_and_the_batch_by_no_more_than_its_size() {
+        let (mut files, limits) = (Files::default(), Limits::fitting(4_000_000, 0));
+        let mut claimed = 0;
+        for (sequence, bytes) in (1_u64..).zip([6_800_000, 6_500_000, 400_000, 100_000, 6_900_000]) {
+            files.new.push(File {
+                name: sequence.to_string(),
+                level: 0,
+                bytes,
+                first: vec![0],
+                last: vec![1],
+                sequence,
+                rows: 1,
+                deletions: 0,
+                deletes_a_range: false,
+            });
+            let planner = Planner { files: &files, limits };
+            let merged = bytes_of(&files.new[..planner.batch().unwrap().files.len()]);
+            assert!(merged <= planner.claim() && planner.claim() <= claimed + bytes, "with file {sequence}");
+            claimed = planner.claim();
+        }
+    }
 }
