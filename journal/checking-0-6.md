@@ -190,13 +190,13 @@ They got a recorder and a judge of their own, "features", which uses the faults 
 | Promise | How it is judged |
 |---|---|
 | A feed gives each commit once, whole and in order, and `more: false` has brought all | Each of ten spaces has one writer, which also deletes and restores it, so its answers are the truth at every seq. Nine consumers have small pages, parts, long pauses, lost pages or old cursors. Each item is held against that truth, and each copy at every `more: false`. |
-| No run sees half a release, and no space goes back | Handlers, queries, derived values, indexes and listings report the release of three programs, through releases, trials and rollbacks, in old, new and deleted spaces. All nodes are killed just after the last release, and it must have ended 12 s after their return, with no request about it. |
+| No run sees half a release, and no space goes back | Handlers, queries, derived values, indexes and listings report the release of three programs, through releases, trials and rollbacks, in old, new and deleted spaces. All nodes are killed just after the last release, and it must have ended 12 s after the cluster is whole again, with no request about it. |
 | A batch is all or none, in order and once | Batches are abandoned after milliseconds, sent three times at once, divided anew under their events' keys, or given one bad event. |
 | Attempts and limits hold, with one reply | A server on a thread of its own notes each arrival, and fails or breaks off many. Limits are not judged while a node is frozen, as the manual allows, or while that thread was late. |
 | `retry --all` retries each failure once | Events that always throw are swept twice, and their attempts are counted. |
 | Only a provider's right tokens count | Forged, expired and misdirected tokens go with right ones, while the provider is mostly down and an audience comes and goes. |
 
-A "storm" is six to eight kills, pauses or cuts of leaders, each before the last has healed. One kind begins as the shards split.
+A "storm" is five to eight kills, pauses or cuts of leaders, with no wait for the cluster to recover. One kind begins as the shards split.
 
 | Build | Run | Result |
 |---|---|---|
@@ -205,14 +205,18 @@ A "storm" is six to eight kills, pauses or cuts of leaders, each before the last
 | | Features: 4 faults, and 12 apart with splits | Passed |
 | | Features: storms; changes kept for 2 s; all faults with wrong clocks, 80206 and apart 80205 | **Failed**, ten times in all and for one cause: a feed passed over a space that was being restored |
 | With keys for settings | Features without feeds and providers, storms, apart | Passed |
+| 9c08c985, with the feed's fix | Main: apart 80107, and 80105 after the same roll, without that probe | Passed |
+| | Features: all faults with wrong clocks, 80208; storms and splits, apart | Passed |
+| | Features, on disks that fill up and lose what was not synced | Passed |
+| | Feeds, with all stores put back to snapshots three times | Passed. The writers' truth is then void, so only rising seqs and the last copies were judged. |
 
 No run lost, doubled or reordered a change or an event, showed half a release, or passed a limit. Three bugs were found.
 
 **A feed called itself current without a space that was being restored.** The reader of state skipped such a space, since the restore's end is logged and brings it back. So a consumer was told `more: false` with half of the space or none.
-After an interrupted restore, `tidewell changes` ended without an error, and with none of that space's 27,000 documents. The runs met it only because their consumers with small pages were still reading one restore's state as the next began.
+After an interrupted restore, `tidewell changes` ended without an error, and with none of that space's 27,000 documents. The runs met it when a consumer was still reading a space's state as its restore began.
 
 **A late copy of a change of the settings undid later ones.** No run met it, as few such requests go to a frozen node. It showed on asking which of the new writes have no key, and [all have one now](settings.md).
 
 **A step of `retry --all` could commit in part**, as its author had feared. That needs an entry to fill up within the step, so no run met it either. A test that ends the log at each possible place did, and [a step is now one entry](in-bulk.md#failures-go-in-steps).
 
-These runs did not judge traces, feeds through a whole restore or on a full disk, overlapping prefixes, a rotation of a provider's keys, or links that are slow.
+These runs did not judge traces, feeds through a whole restore, overlapping prefixes, a rotation of a provider's keys, or links that are slow.
