@@ -39,7 +39,7 @@ test("rankings, causes, pages and searches", async (t) => {
     const panel = region(page, title);
     const press = (name: string) => panel.getByRole("button", { name }).click();
     const search = async (text: string) => {
-      await panel.getByRole("textbox").fill(text);
+      await panel.getByRole("textbox", { name: /^Search|prefix/i }).fill(text);
       await page.keyboard.press("Enter");
     };
     const lists = (selector: string, expected: string) =>
