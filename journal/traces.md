@@ -16,6 +16,8 @@
 
 The price is that a restart forgets. Outcomes fill the gaps: a hop without a note is looked up, which gives its status and its parent, so the later part of a chain stays attached.
 
+A search and a lookup see different moments. A hop that finished between them was once shown as done and forgotten, though its node had just noted it. So the nodes are searched once more if a lookup finds a finished hop without a note: a leader keeps its notes before it answers.
+
 Each note begins with 32 bits of its chain's first event, which every cause already has. So one question to all nodes finds a whole chain, however its spaces have moved or split since, and no index is kept.
 The question travels through the relays that the console's traffic uses. A trace of one hop took 3 to 9 ms with empty rings, and 7 to 8 ms with a full one. One of 10,101 hops, cut to 1,000, took 23 to 29 ms.
 Since every node reads its whole ring, users' traces take turns, 20 a second at each node.

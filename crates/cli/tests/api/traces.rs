@@ -176,6 +176,21 @@ fn what_a_restart_has_forgotten_is_said_to_be_and_the_rest_of_its_chain_is_still
 }
 
 #[test]
+fn a_hop_that_finishes_while_it_is_traced_has_its_times() {
+    let [a, _b] = relays("", ["a", "b"]);
+    let steps = Vec::from_iter((0..10).flat_map(|_| ["b/p/step", "a/p/step"]).map(|to| json!({ "to": to })));
+    for _ in 0..10 {
+        let id = begin(&a, &[], json!([&steps[..], &[json!({})]].concat()));
+        eventually("the chain's end", || {
+            let hops = Some(trace(&a, &id)).filter(|it| it["unreachable"] == json!([]))?["hops"].take();
+            let done = Vec::from_iter(hops.as_array().unwrap().iter().filter(|hop| hop["status"] == "done"));
+            assert!(done.iter().all(|hop| hop["waits"].is_object()), "{hops}");
+            (done.len() == steps.len() + 1).then_some(())
+        });
+    }
+}
+
+#[test]
 fn a_large_chain_is_cut_short_and_its_later_parts_can_be_traced() {
     let [a] = relays("", ["a"]);
     let id = begin(&a, &[], json!([{ "to": "p/step", "fan": 60 }, { "to": "p/step", "fan": 50 }, {}]));

@@ -203,8 +203,19 @@ impl Hop {
 }
 
 impl Chain {
-    pub fn of(first: EventStatus, mut steps: Vec<Noted>) -> Self {
+    pub fn of(first: EventStatus, steps: Vec<Noted>) -> Self {
         let mut chain = Self { first: first.id.clone(), links: BTreeMap::new() };
+        chain.add_steps(steps);
+        chain.add_lookup(first.id.clone(), Ok(first));
+        chain
+    }
+
+    /// It passes over those that an earlier call has added.
+    pub fn add_steps(&mut self, mut steps: Vec<Noted>) {
+        steps.retain(|noted| self.links.get(&noted.step.id).is_none_or(|link| !link.steps.contains(noted)));
+        for noted in steps {
+            self.link(noted.step.id.clone(), noted.step.cause().parent()).steps.push(noted);
+        }
         // Clocks differ, so a send's note is never taken to follow that of the run which it has led to.
         let order = |Noted { at, step, .. }: &Noted| match &step.fact {
             Fact::Posted => (0, 0, *at),
@@ -216,12 +227,7 @@ impl Chain {
             Fact::Attempted(_) => (u32::MAX, step.at, 1),
             Fact::Settled => (u32::MAX, step.at, 2),
         };
-        steps.sort_by_key(order);
-        for noted in steps {
-            chain.link(noted.step.id.clone(), noted.step.cause().parent()).steps.push(noted);
-        }
-        chain.add_lookup(first.id.clone(), Ok(first));
-        chain
+        self.links.values_mut().for_each(|link| link.steps.sort_by_key(order));
     }
 
     fn link(&mut self, id: EventId, parent: Option<&EventId>) -> &mut Link {
@@ -247,6 +253,15 @@ impl Chain {
                 && !link.has(|fact| matches!(fact, Fact::Ran(_)))
         };
         self.links.iter().filter(|(id, link)| is_gap(id, link)).map(|(id, _)| id.clone()).take(most).collect()
+    }
+
+    /// Whether an event that was looked up after the search has finished, with no note of its run.
+    pub fn lacks_a_finished_run(&self) -> bool {
+        self.links.iter().any(|(id, link)| {
+            *id != self.first
+                && matches!(link.lookup, Some(Ok(EventStatus { finished: Some(_), .. })))
+                && !link.has(|fact| matches!(fact, Fact::Ran(_)))
+        })
     }
 
     /// Each before all that it has led to. With `only`, those of that space, and what it has sent to others.

@@ -3,6 +3,7 @@
 mod chain;
 mod turns;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -72,14 +73,22 @@ pub async fn get(scope: &Scope<'_>, id: &str) -> Answer {
         search.since = own.steps.iter().map(|it| it.at.saturating_sub(LEEWAY)).min().unwrap_or(0);
         found = find(gateway, &search).await?;
     }
-    let is_cut_short = found.steps.len() > MOST_STEPS;
+    let mut is_cut_short = found.steps.len() > MOST_STEPS;
+    let mut missed = BTreeSet::from_iter([found.traffic.silent, found.traffic.unasked].concat());
     let mut chain = Chain::of(first, found.steps);
     _ = timeout(WAIT_FOR_LOOKUPS, fill_gaps(gateway, only, &mut chain)).await;
+    // It may have finished between the search and its lookup. If so, its notes are there by now.
+    if !is_cut_short && chain.lacks_a_finished_run() {
+        let found = find(gateway, &search).await?;
+        is_cut_short = found.steps.len() > MOST_STEPS;
+        missed.extend([found.traffic.silent, found.traffic.unasked].concat());
+        chain.add_steps(found.steps);
+    }
 
     let mut hops = chain.hops(only, |node| gateway.backend.name_of(node));
     let is_truncated = is_cut_short || hops.len() > MOST_HOPS;
     hops.truncate(MOST_HOPS);
-    let unreachable = names(gateway, &[found.traffic.silent, found.traffic.unasked].concat());
+    let unreachable = names(gateway, &Vec::from_iter(missed));
     Ok(ok(&json!({ "hops": hops, "truncated": is_truncated, "unreachable": unreachable })))
 }
 
