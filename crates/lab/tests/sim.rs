@@ -227,9 +227,11 @@ fn no_run_sees_half_a_release_and_each_rollout_ends() {
         summary.counts["runs under a release"] > 1_000 && summary.counts["releases and rollbacks"] > 50,
         "{summary}"
     );
-    for mark in
-        ["a new space begins with its release", "a space cannot take its release", "a split is applied"]
-    {
+    for mark in [
+        "store: a new space begins with its release",
+        "store: a space cannot take its release",
+        "replica: a split is applied",
+    ] {
         assert!(summary.marks[mark] > 0, "{summary}");
     }
 }
