@@ -209,6 +209,9 @@ A "storm" is five to eight kills, pauses or cuts of leaders, with no wait for th
 | | Features: all faults with wrong clocks, 80208; storms and splits, apart | Passed |
 | | Features, on disks that fill up and lose what was not synced | Passed |
 | | Feeds, with all stores put back to snapshots three times | Passed. The writers' truth is then void, so only rising seqs and the last copies were judged. |
+| ebe86a06 | Main: 80110, and apart 80109 after the same roll | Passed |
+| | Features, all faults with wrong clocks: 80212, and apart 80213 | Passed |
+| | Main, four kinds of wrong clocks, cold spaces and an overload: 80111 | **Failed** the rules on a point's date, as 60111 had. A `backup --follow` that began beside a dead machine and a clock an hour ahead dated its first point by that clock, as the manual allows. A later restore by that printed date then got a newer point. The rules were left as they are. |
 
 No run lost, doubled or reordered a change or an event, showed half a release, or passed a limit. Three bugs were found.
 
