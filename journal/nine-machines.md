@@ -141,3 +141,19 @@ See [the busiest lane](where-the-time-goes.md#the-busiest-lane) for the first qu
 
 The planner now outwaited every short spell, but it was too slow for a lasting one. A host took 50 to 60% of one machine for three minutes. Its first shard left 51 s after it had stalled, and its last after 128 s.
 In seven minutes, 21,000 events were refused. While the documents were loaded, seven stores stalled for their disks, and ten shards changed leaders without an order.
+
+## 7. The table again, a release and a feed
+
+`ebe86a06`. See [the table](where-the-time-goes.md#the-table-again). Five minutes of the whole service missed no event, and no shard was handed over for `waiting`. Updates had a p99 of 44, 47 and 72 ms.
+But six shards changed leaders without an order while the documents were loaded, beside stalls for the disks. Nine handovers then gave the shares back. **That is not yet traced.**
+
+The same machines then began a new cluster with `--doc-scale 0.05`, and one generator offered 25,000 events a second. Each is one run.
+
+| | Target | Measured |
+|---|---|---|
+| A release of ten programs in 9,000 spaces | 10 s | 2.7 s, at a p99 of 44 ms and 69 for effects. None was refused. |
+| Its rollback | 10 s | 2.3 s, at 41 and 74 |
+| A feed's consumer that was away for 33 s | Reads at three times the rate of changes | **Missed.** It had not caught up after 116 s, when we ended the run. |
+
+Ending it lost the figures of the feed's lag and cost, and its check. The consumer was on the generator's machine, whose host took 31%, and read through one tunnel. The servers were under 60% busy, but for one robbed machine.
+So the consumer's machine is the likelier limit. A feed that is divided among several machines was not tried.

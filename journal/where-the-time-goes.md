@@ -103,6 +103,27 @@ With 25, 6 and 2 ms, three runs each had a p99 of 32 to 40, 42 to 43, and 43 to 
 
 **What stands in the way** is thus that one space is one thread's work. On a robbed machine only a move helps it, and the next machine may be robbed next.
 
+## The table again
+
+`ebe86a06` has the new tick, a fresh profile and relief that heeds refusals. It ran on other machines of the same kind, with three generators of eight cores. The figures are of two minutes, and every answer was right.
+**These hosts took 3% of the servers, where the first took 10%, so the two tables do not measure the change.** The typical event is still three times the limit, and the slowest 1% are under twice.
+
+| | Limit | Typical | 90% | Slowest 1% |
+|---|---|---|---|---|
+| **An event**, from when it was due to its answer | 5, 12 and 33 | 15 | 30 | 59 |
+| Of that, within the leader's node | | 9 | 18 | 31 |
+| Its effect | Twice an event's | 32 | | 94 |
+
+| Within the node, the mean of | To the lane | On the lane | Until the tick | The commit | To the clients' thread |
+|---|---|---|---|---|---|
+| The typical tenth | 1.7 | 1.2 | 1.0 | 4.9 | 0.3 |
+| The slowest 1% | 7.0 | 18.6 | 2.5 | 14.0 | 2.3 |
+
+The servers' cores computed for 28% of the time, sent for 29%, waited for the disk for 2%, were withheld for 3% and idled for 38%. Loading took the generators 95, 95 and 103 s.
+
+**The last ones were a generator's.** Its host took 35% of it, and it was marked as late. Over five minutes its p99 was 73, and 116 for effects. The other two were within the limits, at 42 and 44, and 73 and 76. None missed an event.
+Among the servers, the one with 9% withheld had half of the slowest 1%.
+
 ## Where an event's CPU goes
 
 These are µs of a server for each event, from 20 s of samples on all nine. A core that is withheld charges whatever it was running, so they are about a fifth above the kernel's own counts.
