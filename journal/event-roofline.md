@@ -16,6 +16,20 @@ A saturated `tidewell` event was to cost 160 µs, against a [roofline](three-mac
 
 At 50,000 the lanes took 110 µs, compaction 16, clients, Raft and write-back 13 each, the log 6 and the links 4. An event sent 2,670 B between nodes.
 
+## After releases, feeds, traces and the other features
+
+`ebe86a06` and `010f7265` ran in turn in the same way, with stages of 30 s and none of those features in use. Every answer was right. **An event now takes 5 to 8% more CPU, where the features were allowed 2.**
+
+| Offered | Build | µs an event | Commit p99 | Effect p99 |
+|---|---|---|---|---|
+| 25,000 | Before | 218, 214, 219 | 19, 18, 17 | 32, 32, 29 |
+| | After | 233, 227, 229 | 18, 16, 19 | 32, 28, 32 |
+| 50,000 | Before | 187, 178, 177 | 57, 392, 50 | 95, 569, 86 |
+| | After | 188, 192, 236 | 43, 86, missed | 77, 131, missed |
+
+The last run missed 7.5% of its events. Its host withheld 15 s of CPU time, against 4 at most in the others.
+The causes are not told apart. The same commits brought [ticks for late lanes](where-the-time-goes.md#what-shortens-it), which an earlier trial put at 0 to 4%, the notes that traces keep, and calls that wait for the disk beside their lanes.
+
 ## Method
 
 The threads' times are the medians of three saturated runs at `74f1c443`, except that the lanes are taken as 125 µs. With trails they took 118 and 126, saturated on six cores.
