@@ -59,3 +59,49 @@ Four questions about a program became one, `standing`, whose answers are in orde
 ## Evidence
 
 The four known issues' tests assert the right values. The simulator's `--accounts` fills the accounts of a slow and a failing program under faults, and requires each change, send and reply. 162 seeds passed, with 424 writes that waited for a full account.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Customers' programs: documents**
+
+Posts and webhooks for them then get 413. Their runs fail if they add to the space or have a result of over 128 bytes. Their schedules, requests with `replyTo`, derived values and indexes wait. What they have begun can overshoot by about an eighth of the size. Each further event leaves at most a small outcome.
+
+An index that waits through a write is built again once there is room. A listing shows a derived value that waits so with the error `limit_exceeded`.
+
+**Customers' programs: accounts**
+
+Each confined program has an **account**: its pending events, its failures, and the changes that it has yet to be told of. Accounts take none of the space's room, and nor do the notes that its indexes keep of writes. They are measured whenever the space's size is counted, so each step below can come a little late.
+
+| When | What happens |
+|---|---|
+| The account is over its allowance, and all that the space holds is over three quarters of its size | The program takes on no new work: posts and webhooks get 413, and its schedules and requests with `replyTo` wait. Its runs go on, unless they would leave it more events than they take. |
+| Its failures alone are over the allowance, and the space holds more than its size. Or handlers add another allowance to its full account. | The program is **cut off**. For failures, only programs that have some divide the allowance. |
+
+So an outage cuts nobody off, and loses no event. A program that is too slow for clients' writes makes those wait, until you pause it.
+
+| For a program that is cut off | |
+|---|---|
+| Changes that it has yet to get an event for | **Its `onChange` misses them.** One `limit_exceeded` failure has their seqs as its payload: `{ "after": 17, "through": 90 }`. Each further miss gives it a new id, so dismissing it by an outdated one gets 404. |
+| Sends from other spaces | They fail there as `undeliverable`, with their payloads. Retry them later, or send again after a `replyTo` has had the error. |
+| Sends from its own space, and replies | They arrive. |
+
+Dismiss its failures, or let it catch up. It is told of changes again after the space's next count. If all accounts together pass two and a half times the space's size, the excess takes the owner's room. That happens if your own programs keep sending to one that fails.
+
+**Limits: disk**
+
+A space may store `--space-size`, by default a fifth of the smallest store's disk, at that disk's present size. All that it holds but its last 1,000 log lines counts, uncompressed, including derived values, indexes, queues, failures and unexpired keys. It can overshoot by an eighth, by what it writes while it is being counted, and by the answers to HTTP requests that are under way. [Confined programs](../docs/confinement.md#room) stop at three quarters. Their failed and waiting events have accounts of their own, which can take up to two and a half times the limit besides.
+
+| In a full space | |
+|---|---|
+| Posts, upgrades, secrets, commits that set a document, and deploys of a new program, source or config | Get a `retryable` 413. Repeat them under their keys once there is room. |
+| Derived values and indexes | May add another eighth of the limit, or 1 MiB. Then those that would grow wait for room, and reading them fails with `limit_exceeded`. An index still drops deleted documents. |
+| Sends and replies for it, its requests with `replyTo`, and [deferred events](../docs/confinement.md#what-programs-still-share) | Wait. If it is full only with its own undelivered effects and deferred events, they go on, and it can hold twice its limit. |
+| Schedules | Wait, and then tick once. |
+| Requests under a key that free nothing, such as a commit whose `expect` fails | Get 413 once their kept answers take a 128th of the limit, or 64 KiB. |
+| Reads, deletions, dismissing and retrying failures; pausing, confining, rolling back and removing programs | Work, so you can make room. Beyond twice the limit, a deletion that fires several `onChange` of unconfined programs gets 413 while the space has failures. |
+
+A store keeps `--disk-reserve` free, by default a tenth of its disk and at most 4 GiB, and room for compacting its files. That is mostly an eighth of the free disk or less. If compactions lag, [writes slow down](../docs/data-folder.md#when-something-is-wrong), and are not refused for it. So data can fill about four fifths of a small disk, and three quarters under heavy writes.
+
+With less free, a store is **nearly full**. All spaces with a copy on it then act as full ones, except that they refuse with 429. Accepted events may still add a 64th of `--space-size`, between 1 and 32 MiB, and then wait. Derived values and indexes may add as much, and then events that read them wait. Its shards move to stores with four times their size free, if there are any. To replace a lost copy, a store needs twice its size free. Add a store, enlarge the disk or [delete spaces](../docs/spaces.md#deleting).

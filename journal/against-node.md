@@ -64,3 +64,11 @@ Namespaces and enums behave as under `tsc`, since [swc lowers them](enums-and-na
 ## Running the comparison
 
 A seeded test compares random expressions, statements, patterns, sorts and JSON, the globals, and the [packages](../docs/globals.md#packages) below, with Node.js, and namespaces and enums with `tsc`. To try other seeds, run `TIDEWELL_SEEDS=FIRST,COUNT cargo test --workspace --test programs differential`. Errors' messages differ from Node's, and a date's `toString` does not name the time zone. Dates that are not in ISO's form can be read otherwise, if they have no day or a year before 100.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Programs: source**
+
+Namespaces and enums behave as under `tsc`. Decorators, `accessor` and [a source that is ambiguous](against-node.md#how-a-source-is-read) are refused, with their line and column.

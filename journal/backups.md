@@ -61,3 +61,45 @@ and other work overloaded the machine. A backup of three nodes into a folder too
 That run was to have 2 million documents, and ran out of disk. In the run at half that size, the median of each second's p99 was 14 ms
 before the first backup, 38 ms during it, 79 ms between the two, 29 ms during the second and 24 ms afterwards. The worst stretch had no
 backup, so other work on the machine outweighs the backup's cost, and whether p99 stays within twice its usual value is not shown.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Backups**
+
+Each backup needs its own place. At its start, writes wait briefly, or up to 3 s if a node fails. If a node fails later, it starts again, for an hour and at least five times. It fails if a space is being restored for over 30 s.
+
+**Keep the cluster's secret too.** It encrypts programs' secrets. Nothing else is encrypted, so only their owner can read a folder's files.
+
+**Backups: S3**
+
+Set `AWS_ACCESS_KEY_ID`, `AWS_SECRET_ACCESS_KEY` and `AWS_REGION`, or use the machine's role. The nodes need no access. For another provider, set `AWS_ENDPOINT`, and `AWS_ALLOW_HTTP=true` without TLS. Uploads carry a SHA-256 checksum, which a bucket with Object Lock demands. The provider must support `If-None-Match`, as a folder must hard links.
+
+A file has up to about 8 MiB, and 400 s (`AWS_TIMEOUT`) to arrive. Failed requests are repeated for 500 s (`TIDEWELL_S3_RETRY_FOR`), or 10 s if the address has never answered.
+
+**Backups: restoring one space**
+
+The command checks the backup and that the space's rows can be read, waits up to ten minutes for `onChange` events that are owed, and closes the space: clients get 503, and handlers and effects wait. If interrupted, the space stays closed until you run it again or delete the space. Points have it closed meanwhile.
+
+- From a continuous backup, a large space is first copied into `TMPDIR`, since `--keep` may delete its point meanwhile.
+- A space that the backup lacks, or has as deleted, is refused. Its size limit does not apply.
+- A backup of an earlier [tenant](../docs/spaces.md#tenants), as after a deletion by mistake, needs `--tenant` with the present one, which the space keeps. That of a later tenant goes only into an empty space, which takes that tenant.
+- No program gets wider rights, `acceptFrom` or limits than it has now, and none is resumed. One whose old code would need that stays as it is. The command names each such program.
+- Webhooks that the backup had not handled, or had as failures, can be delivered again, unless they are pending or listed as failures now.
+- Documents that differed get new versions, and fire no `onChange`. Seqs and versions then leap by 2^26, and further if the backup's are ahead. An import takes such a distance for a restore.
+- Work that is pending now runs, except that a removed program's events fail as `no_handler`, even if the backup has its name. Other work that was pending in the backup is listed, and not run. It may have run before the restore.
+
+**Backups: restoring a cluster**
+
+Stop the old cluster, or both will send the pending requests. Found an empty one of any size, with a new secret and the old one as `--old-secret-file`. Then give your servers the new cluster's own [signing key](../docs/tokens.md#signing-in-your-own-server), by the command that the restore prints. Spaces that the backup lacks take no other, since a tenant may have come and gone after the backup. If the cluster keeps the old secret as its own, old tokens hold for the backup's spaces, also for those that were deleted later. Keep clients away until the restore is writing, since it refuses a cluster that has a space.
+
+Before writing, `restore` names any missing or damaged file, and refuses secrets that it cannot open. If their key is lost, pass `--accept-lost-secrets` and set them again. Spaces and their lists answer 503 until all are written. An interrupted restore can be run again. It waits up to 30 s for a nearly full disk, or for clocks that disagree.
+
+- Pending events and delayed sends run. Only sends for an unused name in a shard that was [given up](../docs/recovery.md#giving-a-shard-up) fail as `undeliverable`, and can be retried. Pending requests keep their `Idempotency-Key`.
+- What happened later is gone, so repeat later deletions and withdrawals of rights. An event that runs again sends its requests under new keys.
+- No event id, UUID or random number recurs. Seqs and versions leap by 2^32 to about 2^40, in new spaces too. That is sure to pass sixty restores of one space since the backup.
+
+**Backups: format**
+
+A single backup has format 3; formats 1 and 2 restore too. Its `manifest.json` lists files of [stored rows](../docs/storage-format.md) with their BLAKE3 hashes. It is written last, so files without one can be deleted. A continuous backup has format 4: each file in `points/` lists the `layers/` that it needs. An empty file in `cleared/` tells a paused command that another has deleted its unfinished layers. The journal has the layouts and speeds of [single](backups.md) and [continuous](continuous-backup.md) backups.

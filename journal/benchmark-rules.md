@@ -94,7 +94,7 @@ all nodes for one round, their idle work included.
 |---|---|
 | Completed | Client events answered within the measured time. Effects and direct writes are not counted. |
 | Post to commit | From when the event was due, in a Poisson process that waits for no answer, until `?wait=` returns its result. |
-| Client | `--client http` sends one request at a time on each connection, over HTTP/1.1. `--client shared` sends them all on one WebSocket for each node, and on another whenever 1,024 are unanswered. A request goes at once, or with the others that fall due within 1 to 2 ms of the last message. Both follow the [hint to the leader](http-api.md#finding-the-leader), and use each node in turn for a space without one. |
+| Client | `--client http` sends one request at a time on each connection, over HTTP/1.1. `--client shared` sends them all on one WebSocket for each node, and on another whenever 1,024 are unanswered. A request goes at once, or with the others that fall due within 1 to 2 ms of the last message. Both follow the [hint to the leader](../docs/http-api.md#finding-the-leader), and use each node in turn for a space without one. |
 | Miss | A 429, a 503 or a broken connection. It ranks as slower than every answer, so 1% of misses make p99 "missed". A node that takes no connection is passed over. |
 | Post to effect | For up to 100 events a second: after the commit, the generator reads a document that the effect's handler writes, pausing a tenth of the wait so far between reads, until it exists. This overstates the wait, by up to a tenth, a millisecond and one read, and never understates it. |
 | Post to update | With `--watchers`, for each event and each watcher of its program: from when the event was due until the first update that includes it. |
@@ -147,7 +147,7 @@ tidewell-lab bench counter --rate 5000 --runaways loop,memory,fan-out
 | `--fault` | What happens | Targets |
 |---|---|---|
 | `machine` | A third of the way through, or after 15 s if that is sooner, `kill -9` of the store that leads the first space and the executor that holds it. Their ports then refuse connections, which the others notice about a second sooner than silence. | Commits again in 3 s, p99 normal in 10 s |
-| `silent` | At the same moment, those two get SIGSTOP for the rest of the run, so they neither answer nor close a connection. The generator and its watchers [notice that as the npm package does](../docs/sdk.md#silent-nodes), each by themselves. | Longest wait 1.5 s, slowest update 5 s, no 429, and within the limits from 5 s on |
+| `silent` | At the same moment, those two get SIGSTOP for the rest of the run, so they neither answer nor close a connection. The generator and its watchers [notice that as the npm package does](../docs/sdk.md#a-typed-client), each by themselves. | Longest wait 1.5 s, slowest update 5 s, no 429, and within the limits from 5 s on |
 | `zone` | The nodes are dealt out to three zones, and all in that of the first space's leader fall silent likewise. The repair of three or more machines begins only after five minutes. | The same |
 | `pause` | The first space's executor is stopped for 2 s. | The lease moves, longest wait 3 s |
 | `neighbours` | Each node gets an equal share of `--server-cores` to itself. From a third of the way through, six endless loops run on each core of the first space's leader. | From 3 s on, a p99 of 50 ms and no 429 |
@@ -250,3 +250,80 @@ before the watch began. A running watch that lacks the last state also fails the
 | `--json` | One object. Each histogram has `misses` and `micros`, a list of `[wait, count]`, so those of several runs can be added. |
 
 To drive a workload from Rust, see `tidewell_lab::bench::Run`.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Benchmarks**
+
+`tidewell-lab bench` loads a workload into a cluster, offers it events at a fixed rate, checks every answer, and reports the speed. A run that fails or has a wrong answer exits with 1, and prints the stages that it had finished, marked as unchecked. [Performance](../docs/performance.md) has the results.
+
+It starts three stores and two executors with default settings, or with `--executors 0` three nodes of both roles. `--own-cores` gives each node an equal share of `--server-cores` for itself, as on separate machines. With `--url` it uses a running cluster, and leaves its spaces there.
+
+**Benchmarks: workloads**
+
+| Command | Size | Default rate |
+|---|---|---|
+| `tidewell` | 9,000 spaces, 300,000 programs from 5,000 sources, 40 million documents (35 GB) | 25,000/s |
+| `counter` | 9,000 spaces of 32 counters and an inbox, each with a 500 B document | 35,000/s |
+| `hot` | 100 programs and one document, of 500 B or `--doc-bytes` | 10,000/s, or less for a large one |
+| `projects` | 2,000 spaces of 3 programs, 6 boards of 1 to 200 KB and 16 issues of 1 KB | 3,000/s |
+| `packages` | 200 spaces of one program, bundled with five packages | 3,000/s |
+| `edits` | 200 such spaces, with boards of 50 KB | 1,000/s |
+| `cold` | 4,000 programs that reach 150,000 documents, beside `tidewell` | 5,000/s beside it |
+| `tenant` | One space with a million issues, three indexes and 10,000 users, beside 100 small spaces | 2,000/s |
+
+| Share | Program | Reads | Writes | Also |
+|---|---|---|---|---|
+| 20% | approval | 5, two of them named by earlier ones | 2 | Two effects, to inboxes in other spaces |
+
+Documents are log-normal in size, with a median of 350 B and a p99 of 8 KB, and compress by 3:1 at most. One event in ten names a document that no earlier event has. For every ten events, a client overwrites one of the 16 documents that a space's inboxes and approvals read.
+
+**`counter`** posts 100 B under an idempotency key, to programs drawn uniformly or with `--zipf`. The handler rewrites its document, and 30% send an effect to another space.
+
+**`hot`** folds each event into its document, in a way that depends on their order, while a client replaces that document 100 times a second. Handlers touch two fields, or all with `--read-all`.
+
+**`projects`** is an application that uses most features, in spaces drawn by Zipf 0.9. Half of its events edit a card in a board, which is one document. The others change an issue, with its indexes and timer. 45% send an effect to another space.
+
+**`packages`** is closer to what users write. Its handler validates an order with zod, sums it with decimal.js, sorts it with lodash, dates it with date-fns and renders it with marked. One order in ten is invalid. Run it in the repository after `npm ci`, with a warm-up of 20 s, in which the nodes compile the hot functions.
+
+**`edits`** has only the edits of cards, so it shows what a small edit of a large document costs.
+
+**`cold`** drops one space's cache, and posts 8,000 events to it within a second. Each reads a tree of documents four levels deep. It reports when all are answered, and what that costs the other spaces. The stores' caches stay warm.
+
+**`tenant`** is an issue tracker in which each event edits one issue. Each user has a WebSocket, and watches a query, an issue and a prefix. Its phases time the building of indexes, commits and updates under load, the reconnection of all users, reads after a mass deletion, and a failover.
+
+**`shapes`** times single operations that are large in one way, such as a chain of 1,000 derived values or 200 effects from one run, on an idle cluster. Each runs at a usual size and at ten times that, and "growth" is the ratio of the two medians.
+
+**Benchmarks: an old cluster**
+
+`--aged 100000000` first gives a new cluster the keys and outcomes of that many events, spread over the day for which they are kept, and has every pair of spaces meet. The oldest keys then expire during the first rate. It changes the cluster for good, and with `--url` the nodes need `--allow-faults`.
+
+**Benchmarks: method**
+
+Events fall due in a Poisson process that waits for no answer. Each rate is measured for `--duration`, after `--warm-up`. After loading, a cluster that the benchmark started gets up to two minutes to end its compactions. `--client http` sends one request at a time on each connection, and `--client shared` sends many on one WebSocket for each node. Both send to a space's leader once they know it.
+
+| Figure | How it is taken |
+|---|---|
+| Completed | Clients' events that were answered in the measured time. Effects and direct writes do not count. |
+| Post to effect | For up to 100 events a second, the generator polls a document that the effect's handler writes. That overstates the wait by up to a tenth, a millisecond and one read. |
+| Miss | A 429, a 503 or a broken connection. It ranks as slower than every answer, so 1% of misses make the p99 "missed". |
+| Backlog | Events that are due but unanswered, or whose effects wait. Its growth compares the medians of the run's first and last third. |
+| Per pinned core, per used core | Completed, divided by the number of `--server-cores`, or by all nodes' CPU time. |
+| An event's CPU and bytes | All nodes' CPU time, waits for a core, context switches, traffic and writes to disk, divided by Completed. So they include effects and idle work. With `--url` they come from `/metrics`, so name every node, and are divided by the events of all generators. |
+| Moves | The entries of [the cluster's history](../docs/placement.md) during a stage, by kind and reason. "Moves before" covers the loading and the first warm-up. |
+
+**Benchmarks: the check**
+
+Every handler returns a digest of its payload, what it read and a constant in its source. A miss is repeated under its key until its fate is known. A 429 is repeated after its stage, unless it came so late that the event may have run: those are repeated every 10 s, before their keys can expire. After the run, a model replays each space in the order of the answers' seqs. Every result, document, derived value and update must agree with it, and each effect, reply, trigger and timer must have been handled once.
+
+**Benchmarks: faults and bad neighbours**
+
+`--fault` measures what a lost or starved machine, restarts, an overload or another tenant costs, at the last `--rate` of any workload but `cold`. The check must still pass, and the report prints each figure beside its target. `--help` describes each fault, and `upgrade` needs `cargo build --release --workspace`.
+
+"Longest wait" includes repeats. [The journal](benchmark-rules.md) defines each workload, fault and figure in full.
+
+**Benchmarks: a release**
+
+`--fault release` [releases](../docs/releases.md) ten programs to all spaces after a third of the duration, and rolls that back after two thirds. Each may take a third, so give it `--duration 45s`. It is timed from the request until every space is counted with the release. [The journal](releases.md) has figures.

@@ -133,3 +133,59 @@ One pair of runs in turn, with release builds, on three one-core nodes at 4,000 
 That rate is about half of what these cores hold, where the target asks for three quarters.
 
 In one further run of the new build, one of four such nodes was killed. The failover missed 21 posts, and its longest wait was 351 ms. The repair refused nothing, its longest wait was 93 ms, and 3 of its 49 seconds had a p99 over 50 ms. It was slow: all copies were back only as the run ended, 58 s after the kill.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Placement: leaders**
+
+| Reason | When | What happens |
+|---|---|---|
+| `waiting` | Work has waited 25 ms or more in a store's queues for longer than the cluster's [patience](../docs/placement.md#leaders). | The store hands its busiest shard to a copy that has room for the takeover, going by its queues, its cores and its disk. It goes on, one shard at a time, for as long as work waits. |
+| `share` | A store leads fewer shards than its share, as after a restart, a join or a loss. | It gets them one at a time, once its copies have arrived, and while its own queues do not wait. |
+
+The first rule covers too much work, a weak machine, a busy neighbour and a CPU limit alike. Busy cores alone move nothing. A virtual machine whose host has taken a fifth of its CPU time for some seconds goes by what is left: at 40%, it keeps about half of its shards. It hands the others over from waits of 5 ms on, and those only from 100 ms on. If no copy has room, nothing moves, and [the excess is refused](../docs/limits.md#overload). A store that has been relieved takes little from others for a minute. It gets its share back once its queues have been short for a minute, and for twice as long each further time. Failing that, it does after ten minutes, while it is under 65% busy. A shard that was handed over for `waiting` stays for 20 s, and twice as long each further time, since it may be the cause.
+
+**Placement: patience**
+
+A move costs more than a spell that passes, so the cluster first adds up the harm: how long work waits, times the seconds for which it does.
+
+| Work waits | A cluster that has seen no spells acts after | One whose hosts steal CPU time in spells acts after |
+|---|---|---|
+| 25 ms | 7 s | 100 s |
+| 100 ms | 2.5 s | 26 s |
+| 500 ms | 1.5 s | 6 s |
+| So long that calls are refused | 1.5 s | 3 s |
+
+The patience grows to three times the harm of any one store's spell that has ended, and to its limit once a host's theft has come and gone. It halves in ten minutes. Each further handover in a spell takes a third of it, and beyond its limit they follow within seconds. A store that only takes large commits, as in an import, is relieved after two minutes.
+
+**Placement: copies**
+
+| Reason | When | What happens |
+|---|---|---|
+| `loss` | A store has been silent for 12 s. | Its copies are made again elsewhere, and nothing else is copied. If a fifth of the machines, and at least three, are down, they get five minutes to return. |
+| `return` | The lost copy has caught up and votes before its replacement does. | The repair is called off. |
+| `stuck` | A copy is behind, and has made no progress for a minute. | It is replaced, and its store gets no new copies for ten minutes. |
+| `disk` | A store has been [nearly full](../docs/limits.md#disk) for 24 s. | It gives up one shard at a time, the largest first, until it has room. |
+| `overload` | A store's queues have waited for two minutes, no copy has room to lead, and at least half of all stores are calm. | One shard moves to stores with room. A hot one that fits nowhere is split, down to one space. |
+
+A store sends or takes one copy at a time, or up to eight that are nearly empty and idle. Repairs go first, and of those it sends up to four or takes two while its queues do not wait. A shard with only one sound copy does not wait for its turn. A store whose disk stalls gets a new copy only if no other can make up for a loss.
+
+**Placement: shards**
+
+A cluster is founded with eight shards for each store, so that each move is small. A cluster with fewer than three machines has two for each. Shards never merge.
+
+| Reason | When | What happens |
+|---|---|---|
+| `growth` | There are fewer than six shards for each store. Beyond 96 shards, stores with under four cores make do with fewer, down to two. | Each leader halves its shards, one at a time. A cluster that was founded by 0.5.0 or earlier begins that when you [finalize the upgrade](../docs/upgrades.md). |
+
+**Placement: teams**
+
+From six stores on, each store is in a **team** of about three, and each shard lies within one team. A store then talks to few others, and two failures rarely meet in one shard. When a team loses a member, stores of other teams take that member's copies. The next store that joins takes its place.
+
+**Placement: the history**
+
+The history lists each order with its reason. It also lists leaders that changed without one, and nodes that joined, restarted, went down, came back, stalled or retired. The control group stores the last 10,000 entries, so they outlast any restart. A leader of that group that fails may lose its last second's entries.
+
+The same is in [the console](../docs/console.md), at `GET /v1/cluster/history` ([OpenAPI](../docs/openapi.yaml)) and in `Admin.clusterHistory()`. Each needs the admin token. The control group's leader logs each order, and counts it in `tidewell_control_orders_total{kind,reason}`.

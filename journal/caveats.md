@@ -18,3 +18,23 @@ The promises that still held are back in the manual, and the contradictions are 
 | Nothing lists a given-up shard's spaces | No other shard knows them. Listing a backup's spaces is a new feature. |
 | An index whose functions change under one `version`, a paged query that filters, a modified snapshot | Each breaks a stated rule. Comparing functions would undo what `version` is for, and freezing snapshots would break programs that edit what they have read and write it back. |
 | A new node joins the first cluster that it meets | It needs that cluster's secret and a seed in it. Naming the cluster as well is a new option. |
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Guarantees: the fault model**
+
+| May happen in any number, at any time | May happen to one copy of the data at a time |
+|---|---|
+| A process stalls for any length of time | Its disk comes back as an older copy of itself |
+
+A store with an empty or old disk counts as a damaged copy of all that it has ever held, until its `/readyz` answers 200. Corruption counts until it is found, which [takes up to a day](../docs/data-folder.md#the-scrub), and the store is ready again. If you suspect a disk, empty its folder.
+
+| Not covered | What can happen |
+|---|---|
+| A backup or snapshot is restored | It has the tenants and rights of its time. Repeat later deletions and withdrawals. |
+| A machine is rolled back together with its memory | It stops when it meets a store that knows its later state. Together with one that was cut off or has restarted, it can lose acknowledged writes. |
+| Stores are named as lost, but were only stalled or cut off | Until they meet the others, they acknowledge writes that then vanish. Recovering on both sides of a cut makes two clusters until they meet. |
+| Most stores' clocks are wrong, or the only machine's is ([proof](what-clocks-cannot-tell.md)) | `Date.now()` follows them. Timers fire early when clocks that were behind are set right, unless those went back within the last hour. Resuming or changing a schedule while they are ahead skips ticks. |
+| All machines that witness an event have missed the same suspend. That takes two, or with [referees](../docs/architecture.md) five or half of the cluster. | Its `Date.now()` is early by that suspend. If it had referees, a cancel can be misjudged. |

@@ -53,6 +53,68 @@ In 40 seeds without scripted restores, five had a reset of everything though no 
 
 ## What is left
 
-- **A tenth more CPU is not shown.** [The benchmark](../docs/benchmarks.md#a-change-feed) gave 9% against a baseline that drifted by 8%, and a profile suggests 11 to 12%. No part takes more than a quarter of that. Compacting a log of a day's length was not measured.
+- **A tenth more CPU is not shown.** [The benchmark](../docs/benchmarks.md) gave 9% against a baseline that drifted by 8%, and a profile suggests 11 to 12%. No part takes more than a quarter of that. Compacting a log of a day's length was not measured.
 - An entry carries each document twice, as its row and in the log, which doubles the bytes between nodes. To send it once, an entry's parts would have to refer to each other.
 - The last 10 s are always kept, and the warning comes at 5% of the disk. On a disk of 2 GiB under 30 MB/s that cannot be compressed, 4% of the writes got a 429, in a spell of some seconds, and none did without a feed. Dropping everything when short would narrow that, at the price of resets for consumers that keep up.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Architecture: change feeds**
+
+A lane adds a record of each commit to its writes (`store/shard/spaces/change_records.rs`). The Raft thread numbers those as rows of the shard's **change log**, in the same entry (`store/change_log/`). A cursor holds a position in each log. State is read from a snapshot in which the log ends at that position, so the cluster keeps nothing for a consumer. [The journal](change-feeds.md) has the reasons. The code always calls these `change_feed`, since its plain `feed` is the leader's push of step 3.
+
+**Benchmarks: a change feed**
+
+`--fault feed` runs four stages: without a feed, with [one over all spaces](../docs/change-feeds.md) and a consumer that keeps up, with that consumer away and then catching up, and without a feed again. The consumer's copy of an eighth of the spaces is checked.
+
+These figures are of one run with stages of 20 s: three nodes of two cores each on a busy machine, `--scale 0.1` and 10,000 events a second.
+
+| | |
+|---|---|
+| Lag | 115 ms at the median, and 269 ms at most |
+| CPU for each event | 322 µs, against 284 before and 307 afterwards: 5 to 13% more |
+| Bytes between nodes for each event | 5.5 KB, against 2.8 |
+| Catching up after 25 s away | 6.3 s, at five times the rate of changes |
+| Reading the state | 227,000 documents a second |
+| A cursor for 24 shards | 664 characters |
+
+**Change feeds**
+
+Without a cursor, the present state comes first, with no reset, so begin with an empty copy. `--after now` leaves that out, and `--follow` waits for more. The command prints a line `{"next": CURSOR}` after each page. `tidewell feeds remove NAME` ends a feed.
+
+**Change feeds: what a consumer gets**
+
+| Change | What to do |
+|---|---|
+| `{ space, tenant, seq, id, value, deleted: false, user }` | Store the document. With `state: true` it was not written at `seq`, but held that value then. |
+
+- `user` wrote the document, or posted the event that led to that. It is `null` if there was no user, or several, or if the event was sent from another space.
+- A large state takes several pages, in order of id. Commits come between them, with only the documents that have been given by then.
+
+**Nothing is skipped silently.** A space is reset when it is deleted or restored, and when the changes that a consumer lacks are no longer kept. When many are restored at once, some others may be reset too. Everything is reset when the cluster may have lost spaces that it cannot name: after a whole restore, a [rollback](../docs/snapshots.md) or a shard that was given up. That can also follow a loss of all power, for a consumer that has yet to hear of a split or is too far behind, and it follows when a feed is removed and added again.
+
+**Change feeds: in a program**
+
+Reading a feed needs the admin token, or one from `tidewell token --can feed:warehouse`. That token has no space and no other right, and reads all documents of the feed's spaces. `signToken` makes one too.
+
+With `follow: true`, the loop goes on through any outage until its `signal` aborts. `Admin` also has `feeds()`, `addFeed(name, { prefix, keepMs })` and `removeFeed(name)`. In [a test](../docs/testing.md), give it the cluster's `url` and `token`.
+
+| Over HTTP | |
+|---|---|
+| `GET /v1/feeds/NAME/changes` | `{ changes, next, more }`. It takes `after`, `part`, `wait` in seconds, and `bytes` for smaller pages. A page may be empty though more follow. |
+| `PUT /v1/feeds/NAME` with `{ prefix, keepMs }` | Adds the feed, or changes how long it keeps changes. |
+| `GET /v1/feeds`, `DELETE /v1/feeds/NAME` | List and remove feeds. |
+
+**Change feeds: dividing a feed**
+
+A cursor takes about 30 characters for each shard of its part, whatever the number of spaces. A node takes URLs of up to 32 KiB and many proxies only 8, so use a part for every 200 shards.
+
+**Change feeds: what it costs**
+
+- While a feed covers a space, each written document is stored once more, compressed, on all three copies. That does not count towards the space's size. Other spaces pay nothing, and no writer waits for a consumer. [The benchmarks](../docs/benchmarks.md) have figures.
+- Changes are dropped sooner once they take a quarter of a store's disk. If a store is within 5% of [being full](../docs/limits.md#disk), or 4 GiB on a large disk, its shards keep only their last 10 s or 1 MiB. Writers that fill more than that margin within 10 s can still get a retryable 429 for a few seconds. `sum(tidewell_change_log_bytes)` is the size of one copy of them.
+- A cluster has at most 64 feeds. A page ends soon after 4 MiB, and may exceed that by a commit.
+- The reading of a shard's state waits at a space that is being restored. Once nothing else is left to give, a page fails with an error that names the space.
+- A stored document that is [malformed](../docs/recovery.md#malformed-rows) stops the reading of its shard's state with `load_failed`, until it is written again.

@@ -63,3 +63,16 @@ These are all the runs. Every answer was right.
 
 So no call failed in the one change that began on a healthy cluster, and no run kept its waits under 250 ms. Plain restarts have the same trouble.
 The likely cause is that three quarters of three nodes' peak is more than two nodes hold. That was not checked with more nodes.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Changing the cluster's secret**
+
+| Mistake | Result |
+|---|---|
+| A node skips step 2 | It cannot link, and its log and `/readyz` say why. Restart it as in step 2. |
+| The former secret is dropped before step 3 | Requests that carry a program's secret wait, webhooks fail, and stores log errors. Give them `--old-secret-file`. If that file is lost, set each space's secrets again. |
+
+Old backups and disks still open with the former secret. If they may have leaked too, replace programs' secrets.

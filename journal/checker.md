@@ -443,15 +443,15 @@ Each names its layout: nodes of both roles, or stores and executors apart.
 | **3. Each effect of a committed run is applied exactly once**, under one id. | `EffectLost`, `EffectDoubled`, `UnstableId` | `handover::two_leaders_drain_…` |
 | An effect of a run that did not commit, or one that its own run cancelled, never arrives. | `PhantomEffect` | `loads::a_permanent_load_failure_…` |
 | Effects from one space to another arrive in the order in which they committed. | `EffectOrder` | `handover::two_leaders_drain_…` |
-| A delayed effect arrives once, and at most a second early while the [clocks](../docs/operations.md#clocks) of most machines with a store are right, not counting silent ones that hold no copy. | `EffectLost`, `EffectEarly` | |
+| A delayed effect arrives once, and at most a second early while the [clocks](../docs/time.md) of most machines with a store are right, not counting silent ones that hold no copy. | `EffectLost`, `EffectEarly` | |
 | It never arrives if an event that was accepted before it fell due cancels or replaces it, however late that event runs. | `CancelIgnored` | |
 | An effect with no target becomes a failure in the sender's space. | `EffectLost` | |
 | `replyTo` gets exactly one reply, with the final outcome. A failure that it has heard of cannot be retried. | `WrongReply` | |
 | `ctx.request` is sent at least once, under one key of its own, and only for a run that committed. | `RequestLost`, `UnstableId`, `PhantomRequest` | |
-| Its `replyTo` gets exactly one of the answers that the server gave, with the secrets that any of its attempts carried [hidden](../docs/programs.md#secrets-in-answers). | `WrongReply` | |
+| Its `replyTo` gets exactly one of the answers that the server gave, with the secrets that any of its attempts carried [hidden](../docs/requests.md#secrets-in-answers). | `WrongReply` | |
 | Without a `replyTo`, a refusal is listed as a failure, and a success is not. | `RequestLost`, `NeedlessFailure` | |
 | It carries its space's secret, and none that was replaced before its run committed. | `WrongSecret` | |
-| `onChange` runs exactly once for each commit that changes a document, unless the commit [skips triggers](http-api.md#documents). | `WrongTrigger` | |
+| `onChange` runs exactly once for each commit that changes a document, unless the commit [skips triggers](../docs/http-api.md#documents). | `WrongTrigger` | |
 | [`onChange` on a derived value](../docs/programs.md#onchange-on-a-derived-value) tells of committed states only, in order, and of each stored change once. It tells of no commit that skips triggers. A change that may hold one is listed as a [gap](../docs/programs.md#gaps). | `WrongTrigger` | `followers::…`, `gaps::…`, `random::triggers_hear_…` |
 | A run whose `onChange` events do not fit one commit fails and writes nothing, and no other fails for that. | `EventDoubled`, `NeedlessFailure`, in the simulator | |
 | **4. A program's events are handled in acceptance order.** | `EventOrder`, `RealTimeOrder` | `loads::a_handler_waits_…` |
@@ -501,3 +501,31 @@ runs it across imitated losses of power. [Further scenarios](new-invariants.md) 
 | No token or write of one [tenant](../docs/spaces.md#tenants) acts on another, whatever any clock says. | `lab/src/sim/tenants.rs`; `cli/tests/api/tenants.rs` |
 | A failed read destroys nothing. If no copy can read the base of a [delta](../docs/architecture.md#replication), as at a start, the row has its newest value again once a disk reads it. | `replica/tests/simulation/packing.rs`: `a_base_that_no_copy_can_read_…` |
 | An unreadable document is never taken for an absent one. | `store/tests/shard/damage.rs`: `a_document_is_unreadable_only_…`; `replica/tests/disk_folder.rs`: `a_damaged_block_…` |
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**The checker**
+
+The record, logs and data stay in `chaos-SEED/`. A seed fixes the requests and the faults, but not their timing. A fault lasts up to 30 s, and one in three is joined by another. A node that panics fails the run, and so does one that stops while its disk is neither full nor corrupt.
+
+On a local cluster, consumers also read a [change feed](../docs/change-feeds.md), and each of their pages is held against the commits.
+
+An operator also makes [releases](../docs/releases.md) and rollbacks for further spaces, whose runs tell which programs they have seen.
+
+Beside the main clients, three spaces make requests with [retries, limits, cancels and streamed answers](../docs/requests.md). Their server's record is checked too, except for limits while a store is paused.
+
+With `--url`, cause the faults yourself, and end them before `--duration` is up. The spaces `chaos-SEED-N` stay in that cluster, and programs' HTTP requests are not tested.
+
+`--faults` chooses among `kill`, `kill-all` and `pause` for processes, `partition` for links, `wipe`, `roll-back`, `corrupt` and `fill-disk` for a store's folder, `evict` for a space's lease and cache, and `slow-loads`, `flaky-loads` and `fail-loads` for the documents under one prefix.
+
+The report calls a node's memory or log `STILL GROWING` if its peak in the last third of the run is over 5% and 4 MiB above the one before. That fails the run if the log is then over 768 MiB, or the memory over [its allowance](../docs/operations.md#sizing). Restarts hide a leak, so look for one with `--faults pause,partition,evict`.
+
+**The checker: losses of power**
+
+The tests in `promises::power` record what real stores have synced. Under load they kill all of them, and take the unsynced bytes, pages and file names away. That tests the stores' syncs, and no disk or file system.
+
+**The checker: never tested**
+
+The checker watches queries only over a WebSocket. Over server-sent events they have direct tests.

@@ -111,7 +111,7 @@ new message for each tick. Which of them takes the saving back has not been meas
 ## The rules in 0.4.0
 
 Each second a node asks a few stores what their clocks show, and what they have heard of others'. Any half of the machines includes a right clock,
-so their readings give an earliest and a latest time. Silent machines that hold no copy, or only [fenced](../docs/operations.md#a-lost-majority) ones, are not counted.
+so their readings give an earliest and a latest time. Silent machines that hold no copy, or only [fenced](../docs/recovery.md#a-lost-majority) ones, are not counted.
 See `node/cores/time/`.
 
 | Danger | Rule |
@@ -121,3 +121,40 @@ See `node/cores/time/`.
 | Clocks disagree, or too few answer. | Events and tokens go by the time on which clocks last agreed, within what half of them show. New timers are held, and dated ones fire by the earliest time. A token gets 401 only if it is bad at every possible time. |
 | A cancel may or may not be in time. | Its run commits, and only its timer waits for the next comparison. Among five machines or more, each cancel does. |
 | A store starts while most machines are down. | It takes the earliest time from its file `time`, or from any store. If all of those have rebooted, or their clocks differ from it, a space refuses events while it has a dated timer with a key, over 256 dated timers, or pending events from before. Its incoming effects, triggers and replies wait. |
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Operations: clocks**
+
+A node whose clock is over a second off logs a warning. If nodes log that events are refused because [the time is unknown](../docs/time.md#when-the-time-is-unknown), start the missing machines, set the wrong clock, or remove the stores that are gone.
+
+**Time**
+
+[The fault model](../docs/guarantees.md#the-fault-model) lists what wrong clocks can still do. Stores need links with a round trip under 1.8 s. Over slower ones no clock could tell a right stamp from one that is a second early, so no event commits.
+
+**Time: when the time is unknown**
+
+A node knows the time if most machines' clocks back it, or if none has contradicted it since they did. Silence and slow answers contradict nothing, so an overload takes no node's time away. The time is unknown in these cases:
+
+Meanwhile the spaces that the node leads accept no events. Posts, webhooks, writes that fire a trigger, and deploys that start or change a schedule get a retryable 503. Effects, replies, timers and ticks wait. Reads and other writes go on, and so do handlers that need none of these. The node logs a warning after three seconds. Check the clocks before a rolling restart of three machines.
+
+**Time: tokens, keys and signatures**
+
+A token or UUIDv7 key that may have expired gets 503, and a new token can help. Tokens also get 503 from a node that has just started, until it has heard another machine's clock. The admin can still see its metrics, and found or recover the cluster.
+
+Requests that are signed wait while clocks differ by over two minutes, and so do those whose server's certificate may have expired. So do those whose `Retry-After` may not be over.
+
+A webhook whose signature may be too old gets 503. So does one whose time is right only by an outvoted clock, until that clock is set right or has been silent for five minutes. So does one by a time that such a clock, or most clocks, have jumped from in the last five minutes.
+
+**Time: when most clocks go back**
+
+For an hour, new delayed sends go by monotonic clocks, in case the others return. A change of leader then makes them a few seconds late.
+
+**Time: a cancel that no clock can judge**
+
+Such a send is listed as an `undeliverable` failure. Retry it to send it, or dismiss it. There are two cases:
+
+- The send was set within an hour after most clocks went back, and an outage or a further step since then may have been their return.
+- Among five machines or more, the send is its space's first with a key, and an outage came between its event's acceptance and its run. This cannot happen if the words `delayMs` and `key` were in a program's code by then, unless a release before 0.6.0 deployed it.

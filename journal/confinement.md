@@ -56,3 +56,32 @@ Its triggers make no other's derived value too large, nor a commit that changes 
 If such a commit's [events](../docs/limits.md#the-events-of-one-commit) do not fit, the confined programs with the most get none of theirs,
 until the rest take at most three quarters of the room that free programs leave. Each is listed with one `limit_exceeded` failure, which cannot be retried.
 A larger commit whose events do not fit is refused, and can be sent in parts.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Customers' programs: rights**
+
+- A prefix is plain text: `read:auto/7` also covers `auto/70`, so end it with a separator. A wider listing fails, and is not filtered.
+- A deploy that would leave an `onChange`, index, schedule or hook outside the rights gets 403, so change the source in the same deploy.
+
+**Customers' programs: changing them**
+
+| | Over [HTTP](../docs/http-api.md), in `tidewell.json` and in `Admin.deploy` | With `deploy FILE` or `programs set NAME` |
+|---|---|---|
+| Limit each run to 1–1,000 ms of CPU, give or take a few | `"limits": { "cpuMs": 50 }`, or `{}` for the default | `--cpu-ms 50` |
+
+What a deploy leaves out stays as it is. Removing a confined program takes all its rights away, and the next deploy of that name gets 400 unless it gives `can`. [Restoring a space](../docs/backups.md#restoring-one-space) never widens them. A restored cluster has the backup's rights, limits and pauses, so repeat any later change before you let clients in.
+
+**Customers' programs: what programs still share**
+
+Its triggers cannot fail another's derived value, or a commit that changes at most 4 MiB, counting old and new values. If the [events](../docs/limits.md#the-events-of-one-commit) do not fit, the confined programs with the most get theirs a little later: each once and in order, but their other events may come first. These still count as accepted at their commit, so a delayed send that they may cancel waits for them.
+
+Its log lines never push out another program's last 100. Those that it pushes aside count towards the space's size, and without room for them its own are left out.
+
+Writers give way to all confined programs' indexes, and to derived values that only such programs read or follow, for 100 ms a second at most. One that needs longer, or cannot keep up, stays behind until the writes to its inputs pause, and its readers wait. No write is slowed for such an index.
+
+**Customers' programs: letting a customer deploy**
+
+A token with `deploy:PREFIX` can set the `source` and `config` of existing confined programs whose names start so, or take them [back](../docs/usage.md#going-back) to a confined version, unless someone else has replaced that version's config. It can do nothing else, not even read them. Logs, failures and usage need `operate`, which shows the whole space, so pass a customer's on from your own server.

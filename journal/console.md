@@ -34,3 +34,35 @@ Troubles were first dated by their steps' ages, as the sums are. Their times the
 The links to other nodes carry no token. A node's own address may be on loopback or inside a network, and so lead somewhere else from the browser.
 
 A failed query's error goes into its space's log, once in 10 s for each query. That needed no new row, and `operate` may already see both. Spaces are ranked by counts that each leader keeps beside its list of failing ones.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**The console**
+
+Its files are public and hold no data. It asks the [HTTP API](../docs/http-api.md) under a [token](../docs/tokens.md), which stays in the tab until you sign out. The browser's history may keep the address that you opened, so on a shared machine, type the token.
+
+**The console: views**
+
+| View | Shows | Needs |
+|---|---|---|
+| Spaces | The [spaces](../docs/spaces.md) with the most failures and then the busiest, or all by name. | admin |
+| Ranking | Spaces by their [usage](../docs/usage.md). It reads every space each 30 s. | admin |
+| Cluster | The [recent traffic](../docs/monitoring.md#recent-traffic) of all nodes or one; when it was slow, on which node and why; the nodes and their shards; and the [history](../docs/placement.md). | admin |
+| Overview | A space's status and schedules, and what its work waits for. | `operate` |
+| Documents | Those under a prefix, live. `@` gives derived values. | `read` |
+| Logs | The newest 500 lines. | `operate` |
+| Failures | Failed events, to retry or dismiss one by one or [all at once](../docs/bulk.md#retrying-or-dismissing-all-failures), and the errors of derived values and indexes. | `operate`, and `read:@` for the values |
+| Causes | An event's outcome, the 20 events that led to it, and [its trace](../docs/traces.md). | `operate` |
+| Usage | The space's programs by CPU time, failures or runs, and the errors of its queries. | `operate` |
+
+- The address names the place, as in `#view=failures&space=team`. A user's token opens its own space.
+- A search reads up to 5,000 items for a page, and "Next" searches on. The graph's reads all of it, and finds each value that depends on an id.
+- Most views ask every 2 s. A panel that gets no answer says why, and dims what it last had. A deleted space's data goes from the screen.
+- If its node stops answering, the console links to others that it has heard of. You sign in there again.
+- Percentiles are estimated from buckets that double in width.
+
+**The console: changing the console**
+
+The binary embeds the TypeScript in [`console/`](../console), which has no dependencies. List a new module in `crates/gateway/src/api/console.rs`. Users' text must only become text nodes. `make test` drives the console in the `chromium` on `PATH`, and leaves pictures in the folder that `SCREENSHOTS` names.

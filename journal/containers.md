@@ -28,3 +28,17 @@ The manifest passed `kubernetes-validate --strict` for version 1.37, and the Doc
 
 A review followed the manual by hand in the same way, with its certificate: founding too early and twice, pods that change machines, growing, shrinking and changing the secret. All worked.
 The manual had left the secret readable by all, and not said that the certificate expires.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Containers**
+
+**Neither has been run by Docker or Kubernetes.** Tests run the manifest's arguments, probes and start policy as processes, through the founding, a rolling replacement and the loss of all pods. The image's build, scheduling, volumes, Services and `kubectl` commands are untried.
+
+**Containers: operating**
+
+| To | Do |
+|---|---|
+| Let programs reach a host | Add `--allow-host=HOST` to `args`. The manifest allows only the public hosts that a program's `can` [names](../docs/confinement.md). |

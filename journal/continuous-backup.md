@@ -102,3 +102,20 @@ The other had 17 more rows. The two that were looked at were keys of an old peri
 A second trial classified every difference. It had `--retention 6s`, and went through deletions, restores of a space and kills of a node. Of 94 points, 93 were equal.
 The other had 8 more rows, all of period tables in which the snapshot had nothing left for their space. So it is the snapshot that loses expired rows while it is read.
 A saved header [allows for that](bugs/a-backup-lost-expired-keys-without-saying-so.md).
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Backups: continuous backup**
+
+This takes everything once, and then adds a **point** with the changes every 20 s. Run it as a service, with a token that lasts (`tidewell token --admin --expires 365d`), and alert when `min(tidewell_backup_age_seconds)` is absent or above 60.
+
+- It outlasts outages and [upgrades](../docs/upgrades.md#steps), ends when its token is refused, and goes on where it stopped when run again. No point is taken while a shard is unavailable.
+- Stores keep unread changes for six hours: at most the larger of 2 GiB and twice their data, and none on a nearly full disk. A shard whose changes are gone is read whole, which delays that point.
+- `--keep` deletes what no moment within that time needs. Time in which the command was stopped or slow may not count. Without it, nothing is deleted. The place needs room for at least two whole copies, and the changes of that time. Never let the bucket expire files: new points need old ones.
+- It takes everything anew if a needed file is missing or damaged. It lists them every hour, and reads them all at its start and every day.
+- It lowered a saturated cluster's rate by [8% in one trial](../docs/performance.md#other-workloads).
+- Of two commands on one place, one stops with an error. A new cluster needs a new place.
+
+`restore` takes the latest point. With `--at`, it takes the last one not after `"2027-03-01 14:30"` (local time), `2027-03-01T13:30Z` or `"10m ago"`. That may be much older, if the command was not running. Backups and points go by the [cluster's time](../docs/time.md). While clocks disagree, a running command counts on from the last sure time, and a new one takes the latest that is possible. Points that turn out to be dated ahead get the time at which that showed. "Ago" goes by your clock.

@@ -131,3 +131,13 @@ group settles the cluster's id. Any other node greets one seed at a time, with f
 node for the map. A node accepts at most 100 handshakes a second from strangers, and as many from machines that it has dialled. Seeds and the members of its groups
 need no turn, so a crowd cannot part them. A link that is silent for a second is reported, and sent no more messages. It is kept for ten more while the peer's machine acknowledges all bytes,
 so a busy or paused node is not dialled again. The more links a node has, the longer it bears with any silent peer, and the more rarely it dials one again (`net/leeway.rs`).
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Architecture: membership**
+
+The **control group** is a Raft group on three stores, or five from 20 machines on. It holds the **map** of nodes and shards, and its leader plans [repairs, splits and moves](../docs/placement.md). It is not on an event's path, since nodes route by their cached map and by redirects. Its orders can be repeated, so any node may fail at any step.
+
+Each node reports twice a second. Above 64 nodes, reports travel through [a tree of relays](control-plane.md), so the leader hears from few nodes whatever the cluster's size. From six stores on, they form teams of about three that hold the same shards, so that two failures rarely meet in one shard. A split [keeps its leases and caches](splits.md), and calls wait for the moment that it takes. Before a planned move, the next leader [loads the busy spaces' code and documents](warm-moves.md). After a crash it loads them on demand.

@@ -88,3 +88,33 @@ It now grows until one uses half, and a source that has no wait may use all of t
 
 On nodes of one core, the first second of a copy then had a p99 of 120 to 270 ms. A trace of the threads showed none that was blocked for 30 ms, and a fifth of the core going to the copy.
 So the thread that reads snapshots now has a lower priority. That gain was not measured.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Copying a shard**
+
+A store makes a copy of a shard in a repair, when a store joins or retires, and when its own copy is damaged or too far behind. It takes the shard's rows from another copy, and then the log of what was written meanwhile.
+
+**Copying a shard: the pace**
+
+Copying gives way to events at both ends.
+
+| When | A store sends and takes in |
+|---|---|
+| Its work waits less than 25 ms | Up to 128 MiB/s of rows in all. It starts at a quarter of that, and reaches it within three seconds. |
+| Its work waits longer | As little as 8 MiB/s, within a second. |
+| The copy still has its vote, or the shard has only one other | At least 64 MiB/s, and other copies wait. |
+| The copy needs 18% of the log that may be kept for it | At least 64 MiB/s. |
+| It needs half | The same, and the shard takes writes at half the copy's speed. The rest wait, or get 429. |
+
+The log that may be kept is 32 flushes of the state, or four times the shard's size if that is more. A flush follows each 128 to 256 MiB that a store writes, or less with under 512 MiB of `--memory`.
+
+Rows travel compressed. The store writes them as files that no compaction need rewrite. A store that gives a copy up deletes that copy's files, and the rest of its rows go with the next compaction. [The journal](copies-as-files.md) has the measurements.
+
+**Copying a shard: a store that comes back**
+
+The other copies keep their log for a store that has been silent for up to two minutes, so it gets only what it missed. It needs all the rows again if it has missed more than 32 flushes or four times the shard's size, or if the others had less than about 4 GiB of disk to spare.
+
+A copy that has lost its vote gets it back as soon as it answers its leader, before it has caught up. The shard then survives the loss of another store, and waits for the copy to catch up.

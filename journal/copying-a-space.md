@@ -45,6 +45,16 @@ new key reach such a space, but a config is any JSON, and half of each may suit 
 
 ## What export and import do
 
-`tidewell export [--prefix P]` prints a space's documents as JSON Lines of `{ "id", "value" }`, and fails for a space that was never written or, given the admin's token, is deleted. They are one state of the space: it reads a [snapshot](http-api.md#documents) into a temporary file, and then prints that. It starts again if the store that keeps the snapshot fails, and after three attempts prints nothing. `--no-snapshot` needs no file, and prints pages from different moments.
+`tidewell export [--prefix P]` prints a space's documents as JSON Lines of `{ "id", "value" }`, and fails for a space that was never written or, given the admin's token, is deleted. They are one state of the space: it reads a [snapshot](../docs/http-api.md#documents) into a temporary file, and then prints that. It starts again if the store that keeps the snapshot fails, and after three attempts prints nothing. `--no-snapshot` needs no file, and prints pages from different moments.
 
 `tidewell import FILE` takes that, a JSON array of the same, or [other tools' records](../docs/cli.md#plain-records-and-csv), in UTF-8 or, with a byte-order mark, UTF-16. Line ends and blank lines do not matter. It holds the file in memory and checks all of it first: a bad record or a repeated id is named by its line, and nothing is written. It then commits in batches, replacing documents that have the same ids. A batch whose `onChange` events would be too large is halved. An import that is interrupted can be run again.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Command line: import and export**
+
+`export` prints one state of a space's documents as JSON Lines of `{ "id", "value" }`, by way of a temporary file. If it fails, as for a space that does not exist, it prints none. It holds no programs, secrets or pending work: for those, make a [backup](../docs/backups.md). A copy's seqs and versions start anew, so do not build ids from `ctx.event.seq`.
+
+`import` checks the whole file in memory first, and writes nothing if a record is bad or an id is repeated, but names the line. It then commits in batches, which it halves if they are too large, replacing documents with the same ids. If it stops, its error gives a `--resume`, with which it goes on and writes nothing twice. Once the nodes' `--retention` has passed since its first stop, it offers one that writes all from its place. That is refused if the records before its place have changed. If the space is restored meanwhile, or its stores recover from a loss of power, it goes on only if it can read its documents back unchanged. Otherwise it offers one `--resume` that writes again from the first that differs, and one that does not. If it finds documents from before the stop deleted, it imports the rest and then fails. Starting over replaces later edits, and fires triggers for them. If the file would fire an `onChange`, you must choose `--triggers skip`, as for an export, or `--triggers run`.

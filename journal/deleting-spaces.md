@@ -64,3 +64,19 @@ Other erased rows stay in its files until an ordinary compaction, and in [the lo
 | `failures` | Its listed failures, its derived values that hold an error, and for each index the documents that it has [failed on](../docs/indexes.md#reading). |
 | `failedQueries` | [Failed queries](../docs/usage.md#usage), up to 15 s late, of the last 16 programs that had any. A program's are forgotten when it is deployed, or an hour after its last. They make a space failing too. |
 | `eventsPerSecond` | Handled events, over the last several seconds. It starts from 0 with a new leader. |
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**A store's data folder: deleted spaces**
+
+A store begins to free the disk of deleted spaces within five minutes, or 30 s if it is nearly full, once their documents together are a hundredth of its data and at least 4 MiB. That waits for earlier reads, such as an export, and for the repair of a bad file. Otherwise the bytes stay until an ordinary compaction, and in the log until its files are reused.
+
+**Listing and deleting spaces: listing**
+
+A space is listed from its first write until it is deleted. Its size is that of one copy, uncompressed. A large space is counted when it is listed, and until that ends shows its last count, or what has been counted so far. Its failures include derived values that hold an error, and documents that an index has failed on. Failed queries are forgotten after a quiet hour, or when their program is deployed. Listing gets 503 while any shard is unavailable.
+
+**Listing and deleting spaces: deleting**
+
+From its start, users' tokens get 401, watches end, and effects from other spaces, new or still unhandled, fail as `undeliverable`. Replies to its own are dropped, however late. Until it is done, only `GET S` and `GET S/queue` work. Effects that the space had already sent are delivered first, so a full or closed target holds it up. It also waits for the end of an HTTP attempt under way. The data stays in backups, in [change feeds](../docs/change-feeds.md#what-it-costs) for as long as they keep changes, and [for a while](../docs/data-folder.md#deleted-spaces) in the stores' files. Its [usage](../docs/usage.md#usage), with its programs' names, stays until it expires.

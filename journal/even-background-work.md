@@ -80,3 +80,20 @@ It cost 3% more CPU time. Nodes had two lanes, and it may do more with four.
 
 - That a lower priority and rests already kept compaction out of the way. The rests only put its work off.
 - That late lanes, being so plain in the waits, could be cured with a gain.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Copying a shard: a slow disk**
+
+A store that waits for its own disk has not failed. It keeps its votes and its leaderships, and a copy that it is making goes on where it was.
+
+| When | The store |
+|---|---|
+| Compactions keep up | Spreads them evenly, and lets them run only while no other thread wants the core. They take at least a tenth of a core. |
+| Two batches of new files wait for them | Compacts at full speed, and slows writes the more, the longer that lasts. Shards that it only follows wait first. |
+| Its memory for writes is full, and the disk has done nothing for 4.5 s; or it has taken no new work for 30 s | Hands its leaderships over. |
+| The disk has done nothing, or has had no room, for 30 s | Gives up the copies that it is making, and begins them again later. |
+
+A batch is 16 files, or an eighth of the free disk if that is less.

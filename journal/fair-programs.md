@@ -99,3 +99,13 @@ direct writes if it has lost to one. They then get as long before they wait for 
 as long, and from the second time on, or after a derived value, for 128 times. It runs meanwhile, but ends only if they leave its reads alone. A deploy lifts that.
 
 After a failover, new events wait until the space's backlog has been listed, at about 16,000 events for each round trip to its store.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Limits: programs that share a space**
+
+A space's programs share one thread by CPU time. Handlers that run for over about 10 ms let the others pass, and share half of that time. When many programs of a space lack their documents at once, as after a failover, a node of both roles runs their handlers on all its cores.
+
+A run starts again if a document that it has read changes. After three such restarts, the writers of those documents wait for it, and so do all of clients' own writes if one was the cause. They wait much less often for a program whose runs end at a limit.

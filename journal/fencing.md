@@ -105,9 +105,9 @@ The same is lost as in [a restore](../docs/snapshots.md#what-is-lost), and every
 leap past the next multiple of 2^44, so none that a client has seen is given out again, and watchers go on by themselves.
 
 A survivor saves a **fence** before it takes over. That names the lost stores and what was taken over, and the recovered stores keep dialling them with it.
-A named store that holds a copy of any of that exits at the first contact and at every later start, and its folder is left as it is. If the control group was taken over, or had to [do without it](../docs/operations.md#a-store-that-stays-away), any data counts.
+A named store that holds a copy of any of that exits at the first contact and at every later start, and its folder is left as it is. If the control group was taken over, or had to [do without it](../docs/recovery.md#a-store-that-stays-away), any data counts.
 Otherwise, as with an empty folder, it joins under its old name, unless it was retired. An executor refuses a fenced store, but does not stop it.
-Afterwards add stores until three machines have one, and retire the lost ones with `tidewell cluster remove`. While fewer than half of the machines with a store run, [the time is in doubt](../docs/operations.md#clocks).
+Afterwards add stores until three machines have one, and retire the lost ones with `tidewell cluster remove`. While fewer than half of the machines with a store run, [the time is in doubt](../docs/time.md).
 
 In each handshake both ends show a **badge** (`control/badge.rs`): their cluster's id, and the fences that they know around stores which were named as lost.
 The heir of a group makes its fence, and a handshake comes before any data. So a named store that already holds a copy when it hears of the fence has it from another history, and stops (`control/member/fencing.rs`).

@@ -369,7 +369,7 @@ missing or unchecked, an answer was wrong, a promise was broken, or a node ended
 | Links of a node | Its open connections with other nodes, and how many a machine makes each second. |
 | Largest node | The most resident memory and open files, nearly all of them connections, of any node. |
 | Incident | Signs of a fault that are less than eight seconds apart: a kill, pause, stall or start in a machine's logbook, an event that missed or waited a second, a node that is down, a shard that lacks a copy. |
-| Served again | The longest wait of any event in the incident, from when it was due. Where a leader falls silent, that includes the second in which clients [notice it](../docs/sdk.md#silent-nodes). An event refused with 429 counts as missed, and has no wait. |
+| Served again | The longest wait of any event in the incident, from when it was due. Where a leader falls silent, that includes the second in which clients [notice it](../docs/sdk.md#a-typed-client). An event refused with 429 counts as missed, and has no wait. |
 | Three copies | From the incident's first sign until `underReplicated` is 0. The first generator reads it each second. |
 
 `--timeline` adds each second's completed and missed events, longest wait and backlog, and each change of the

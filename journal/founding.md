@@ -40,3 +40,19 @@ with copies and no map does not count as empty.
 A node that lists one seed of three would have founded a cluster with one copy. So the seeds must all name the same seeds.
 
 Two faults of this design were mended later: [the id was kept in the map alone](bugs/a-store-forgot-its-cluster-with-its-map.md), and [a redrawn map founded groups](bugs/a-store-that-was-its-own-seed-founded-again.md).
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Operations: setting up**
+
+A cluster needs three Linux machines. Run one node on each, with `--role both`: it is then a **store**, which keeps data, and an **executor**, which runs programs. Give all nodes the same secret, and list the first three as their seeds.
+
+| Option | Rule |
+|---|---|
+| `--seed` | Later nodes need one running node in this list, so replace a retired seed there. A name with several addresses stands for the nodes at all of them. |
+| `--machine` | Give the same name to all nodes that fail together, even in different containers, and to no others. It is needed beyond loopback, and no two copies are placed on one. If a store is later given another's, their copies count as one, and move apart once there is a third machine. A cluster that is founded on one machine keeps one copy of its data, and takes no more stores. |
+| `--listen` | Every node must reach every other here, or at its `--advertise` address. This traffic is always encrypted. |
+
+Nodes may start in any order, but one that has long found no seed tries only every half minute. They answer 503 until `cluster init`, which needs all seeds to be empty and to list the same seeds. For a seed's name with several addresses, a node must answer at each, and there may be up to 16. Wait until the name lists all founders. `cluster init` refuses if two seeds share a `--name`, or if a `--machine` that different hosts share would cost a copy. Keep it out of start-up scripts, since an empty folder may be an unmounted volume. Load data once `GET /v1/cluster` shows `underReplicated` and `changing` at 0, because empty shards spread much faster.

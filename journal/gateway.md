@@ -99,3 +99,68 @@ that long, unless its connection was reset. A watch still ends at once. With 15 
 
 The first one's logs also showed two changes of leader in a new cluster's first second. The planner had taken a store
 that had not yet reported its groups for idle.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**HTTP API**
+
+A node with `--tls-cert` and `--tls-key` serves only HTTPS, and needs a restart to read renewed files. The command trusts the system's certificates, or those in `SSL_CERT_FILE`.
+
+**HTTP API: conventions**
+
+- A client that ends its side of the connection gets its answer if that takes under 4 s.
+- Names of spaces, programs and streams match `[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}`. A document id is any UTF-8 text of 1 to 512 bytes.
+- Percent-encode an id as `encodeURIComponent` does. For ids that you did not choose, use `S/doc?id={id}` in place of `S/docs/{id}`, since clients and proxies resolve `.` and `..` in a path, and a node refuses them with 400.
+- Answers have `Cache-Control: no-store`.
+
+**HTTP API: events**
+
+| Request | Answer |
+|---|---|
+| `POST S/events` | Accepts [many events](../docs/bulk.md) in their order, all or none. |
+| `POST S/failures/{id}/retry` | 202. The event keeps its id, and joins the back of its queue. An effect's outcome is then in its target's space. |
+
+**HTTP API: documents**
+
+| Request | Answer |
+|---|---|
+| `GET S/docs?mustExist=true` | The same, but a space that is deleted or has never been written gets 404. |
+| `GET S/docs?snapshot=new` | The same, of documents only. Pass its `snapshot` to get further pages of the same state. Once that has [ended](../docs/limits.md#values-and-requests), or its store has restarted, it gets 404. |
+
+A commit with `triggers: "skip"` fires no `onChange`, not even through a derived value. It needs the right `deploy` too. The space's other writers may have to wait for it, and keep their place after a 503 if they repeat under their keys.
+
+**HTTP API: programs**
+
+| Request | Effect |
+|---|---|
+| `PUT S/programs` `{ programs, dryRun }` | Deploys several in one commit, all or none, with 30 MiB of sources at most. Each has the fields above, with `ifVersion` in place of `If-Match`, and `source` or `sourceOf`, which names another of them. For many spaces, see [releases](../docs/releases.md). |
+| `POST S/upgrade` `{ from, source }` | Moves every program whose code is `from` to the new source, in one commit. It gets 404 only if there is none. |
+| `DELETE S/programs/{program}` | Removes it, with its derived values and delayed sends. Its queued events fail, and the next deploy under its name waits for that. |
+
+**HTTP API: status**
+
+`GET S` gives a space's state, `GET S/queue` what its work waits for, and `GET S/graph` what each derived value last read. For the cluster's, see [monitoring](../docs/monitoring.md).
+
+**HTTP API: conditions**
+
+Documents and programs take `If-Match` and `If-None-Match` with their version as the `ETag`. A write takes `If-Match: "VERSION"`, `If-Match: *` if its target must exist, or `If-None-Match: *` if it must not. Secrets take only `*`, and other writes no condition. Any other gets 400. If a condition does not hold, the write gets 412 and changes nothing.
+
+**HTTP API: finding the leader**
+
+A node passes a space's requests on to the node that leads the space, and names that one's URL in the header `Tidewell-Leader`. To save the hop, send the next requests there, if it is among the URLs that you were given. It is only a hint: any node still answers.
+
+**HTTP API: errors and retries**
+
+429, 503, a [full space's](../docs/limits.md#disk) 413 and a keyed write's 500, or its 401 for an invalid or expired token, are `retryable`, and carry `Retry-After`. Like a broken connection, they leave open whether the request took effect, or still will. So **send an `Idempotency-Key` with each write to a space, and repeat the request under it**, to any node. Without a key, a write takes effect at most once each time that you send it. Requests under `/v1/cluster` are safe to repeat without one.
+
+Send a key with each change of releases, prefixes' secrets, feeds and issuers too, as the command and `Admin` do. The cluster remembers its last 1,000 such changes, and a repeat of one changes nothing. Without a key, a copy that has waited in a stalled node can undo a later change.
+
+- A repeat gets the first answer if that was a success, a 412, or a 400, 403, 404 or 413 for the space's state that is not `retryable`. So use a new key once a missing space or program is there, and for a corrected request.
+- **Only a refusal with `kept: true` shows that a write has not taken effect**, and never will. It is stored under the key. Any other, such as a refusal of the token, tells nothing of an earlier attempt, or of a copy that a proxy has sent. Mend its cause, and repeat the request under the same key.
+- Keys and events' outcomes are kept for the nodes' `--retention`, 24 hours by default, even if a clock jumps. Prefer UUIDv7 keys: they cost less, and one that is too old, or dated further ahead than both a day and the retention, gets `key_expired`, where any other would run again. Raising the retention revives no expired key.
+
+**HTTP API: injected faults**
+
+For tests, nodes with `--allow-faults` let the admin delay or fail a space's loads of documents, or empty its cache, through `/v1/faults`.

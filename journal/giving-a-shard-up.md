@@ -46,3 +46,13 @@ A letter that the lost space had taken and not answered gets no reply. Its sende
 | Effects that it had sent | Those that had arrived are handled, and their replies are dropped. The others are lost. |
 | A named store that comes back with a copy | It is fenced and exits, and its folder is left as it is. Any other old copy is deleted, also one that `cluster salvage` has kept. |
 | Later backups | They keep the new tenant. In a cluster that is restored from one, more unused names may have it. |
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Operations: giving a shard up**
+
+This needs the control group and every store that it does not name. If the control group has no copy left either, add `control` to `--shards`: it is rebuilt from the other stores, which loses no space. It is safe to repeat, and refuses if `cluster recover` could bring the shard back. If the shard loses all its copies again, give it up again, which needs a store without an old copy of it. Afterwards:
+
+Effects that were waiting for a lost space fail at their sender as `undeliverable`, though the very last may have been handled. Those that it had taken get no further reply, and their sender lists one failure for them with its next effect to that name. The space's own undelivered effects are lost.

@@ -17,3 +17,13 @@ The config is left out while it is the present one. So an `upgrade` of thousands
 The row now says whether that version had `can`.
 
 **Cost.** A space stores up to twice as many sources.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Usage, causes and going back: going back**
+
+That gives a program the source, config and annotation that it had before the last change of its source or config. So does a deploy of `{ "code": "previous" }`. If the last change was only to the config, the code stays, and the command says so.
+
+- A second rollback undoes the first, but one with `--from` is safe to repeat. That one refuses a program whose config has changed since it got that code, so deploy the old source there.

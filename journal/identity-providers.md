@@ -57,3 +57,23 @@ CPU time of one store and one executor for each post that is awaited, in µs, ov
 
 A token that is used again costs the same whoever signed it, since its signature is checked once. ring, which TLS already needs, cut the extra cost of a first use to about a third for RS256 and ES256. EdDSA gained nothing, and may have lost.
 The cluster's own tokens are told apart by the length of their signature, so they pay for one search through 86 bytes.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Signing in with an identity provider: what a token stands for**
+
+| Option | |
+|---|---|
+| The URL | The tokens' `iss`. It needs HTTPS, except on loopback. Nodes reach it without `--allow-host`, and trust the system's certificates or `SSL_CERT_FILE`. |
+| `--tenant` | The [tenant](../docs/spaces.md#tenants) of tokens whose claim `tidewell_tenant` is missing, `null` or empty, 0 by default. Changing it refuses those that were issued before. With many spaces, have the provider add that claim for a name that was deleted and is used again. |
+
+**Signing in with an identity provider: keys, outages and removal**
+
+- Tokens must be JWTs that are signed with RS256, ES256 or EdDSA. They are judged by [the cluster's time](../docs/time.md), with no leeway.
+- A node fetches the provider's keys when it meets a new one, at most once a second, and otherwise every five minutes. So a withdrawn key holds for up to five minutes. `issuers add` fetches them at once.
+- The cluster stores the keys, and they outlast any outage of the provider, also at a node that restarts or joins. Meanwhile a token with an unknown key gets 503, and `issuers list` shows the trouble.
+- A removal or change reaches every linked node within about two seconds, and its watches within three more.
+
+Over HTTP these commands are `PUT`, `GET` and `DELETE /v1/issuers`, and [`Admin`](../docs/sdk.md#on-a-server) has them too. To test a program, give the [test kit's](../docs/testing.md) client `claims`.

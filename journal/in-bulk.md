@@ -48,3 +48,34 @@ Those are events a second, and the handlers kept up. Two more runs gave 29,463 t
 A retry that must load its seed now asks for those of the next 63 too. All 5,000 have then run after 0.29 and 0.34 s.
 
 The simulator and the checker send batches with some, all or no events keyed, repeat single events of them, and retry all that has thrown. They check that a batch's seqs are consecutive, and that all of it runs or none.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**In bulk: posting many events**
+
+| From | Call | Gives |
+|---|---|---|
+| HTTP or a WebSocket | `POST S/events` with `{ events: [{ program, stream, payload, key }] }` | 202 `{ events: [{ id, seq }] }` |
+| [The client](../docs/sdk.md) | `client.postAll([stock.event("sell", "tea", { key: "sale-1" })])` | `{ id, seq, result() }` for each |
+| The command | `tidewell post --events FILE` | It checks the form of every line, and then sends one batch after another. If one is refused, as for a stream that the space lacks, the earlier ones stay accepted. The error then names the line, and the `--from-line` or `--key` with which to go on. |
+
+- If one event is refused, the error's message names it, as in `events[3]`. None of the events' keys is then used up.
+- The token needs the right to post each event. The payloads may have 8 MiB together.
+- Under [overload](../docs/limits.md#overload) a batch counts for all its events, and waits or gets 429 as a whole.
+
+**In bulk: retrying or dismissing all failures**
+
+Both work through the [failures](../docs/programs.md#failures) that are listed when they start, oldest first. So an event that fails again is not retried twice. A failure that would be refused by itself, such as one that its sender has had as a reply, stays listed and is counted as `skipped`. `tidewell failures` with the same filters shows what they would reach. They need the right `operate`.
+
+| From | Call |
+|---|---|
+| HTTP | `POST S/failures/retry` or `POST S/failures/dismiss`, with `?program=` and `?code=` and no body. Each request looks at up to 250, and gives `{ done, skipped, next }`. Pass `next` as `after`, under a new key, until it is `null`. |
+| `Admin` | `admin.retryFailures(space, { program, code })` and `admin.dismissFailures(…)` give `{ done, skipped }`. |
+
+A retry gets 429 while its program's backlog is too long, and the command and `Admin` then wait.
+
+**In bulk: speed**
+
+One Node.js client, 4 ms from three stores and three executors that shared three cores with it, posted 28,000 to 31,000 keyed events a second in batches of 1,000. Batches of 100 gave 8,000, and of one event 100. Retrying and running 5,000 failures took a third of a second. `sdk/test/bench-bulk.ts` measures both.

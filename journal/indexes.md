@@ -112,3 +112,19 @@ From a deploy to a reader's answer, with 20,000 documents of eight words, on a d
 | From that to 137,053 keys | 3.3 s |
 | New code, no version | 1.2 s |
 | New code, the same version | 0.05 s |
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Indexes and queries: reading**
+
+If an index's function throws or gives a bad key for a document, the write succeeds, but every read of the index throws until that document is changed or deleted, or a deploy mends the function or its limit. The error names it to [those who may read it](../docs/tokens.md#errors), and the space is listed as [failing](../docs/spaces.md#listing).
+
+**Indexes and queries: building**
+
+So give a large index a `version`. While that and its `prefix` stay the same, a deploy keeps the index. Change it whenever the functions would treat a stored document differently, or they apply only to later writes. It is built anew all the same if it has failed on a document, or if its program was removed in between or changed by a restore.
+
+**Indexes and queries: queries**
+
+A call without an answer in 5 s gets 503, and one that meets a standing queue of others gets 429. Repeat either. If writes keep a query from ending, a repeat within 10 s makes them wait for it.

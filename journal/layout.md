@@ -77,7 +77,7 @@ The [glossary](../docs/glossary.md) has those that a user meets. These are the o
 | Delay | How long work waits in a store's own queues. A store [lags](../docs/placement.md#leaders) while it stays high. |
 | Recovery | How a copy that may have forgotten things comes to [vote again](replication.md#what-happens-when). |
 | Marker, stamp, ticket | The three parts of [the proof](replication.md#the-proof-of-a-current-disk) that a restarted store's disk is current. |
-| Takeover | A survivor's becoming the only voter of a group that has [lost its majority](../docs/operations.md#a-lost-majority). |
+| Takeover | A survivor's becoming the only voter of a group that has [lost its majority](../docs/recovery.md#a-lost-majority). |
 | Era | A group's time from one takeover, one restore of a backup, or one start of a majority with no proof of current disks, to the next. Its generation and its spaces' seqs leap at the beginning, and its term too unless a backup began it. |
 | Roll call | The control group's hearing of every store's map and copies, before it begins an era. |
 | Snapshot | The state of one moment: of a space for a read, of a group for a new copy, or of a store's disk. |
@@ -120,3 +120,51 @@ Some names stand for different things in different crates.
 | `Roll` | `control/roll.rs` | The controller's view of which nodes are up. |
 | `Foreman` | `control/foreman.rs` | The reconciler that takes a store's groups to the state that the controller has ordered. |
 | `Badge` | `control/badge.rs` | The cluster's id and its fences, as shown in a handshake. |
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Architecture**
+
+Data is divided into **spaces**, each with its own order of events and its own transactions. Spaces are hashed into **shards**, and each shard is a Raft group with three copies. A shard's leader gives one executor a **lease** to run each space. A node of both roles keeps its leases, unless it is saturated and a separate executor has room. Within a node, each space belongs to one thread, its **lane**. A node of both roles has as many lanes as cores.
+
+**Architecture: the path of an event**
+
+| Step | Start reading at | What happens |
+|---|---|---|
+| 5. Derive | `executor/graph/marks.rs` | Indexes and derived values take in the changes. Costly ones follow later. |
+| 7. Judge | `store/rules/events/wave.rs` | The leader accepts the wave if the lease still holds and nothing that it read has changed. Otherwise its events run again. The next wave can follow at once. |
+
+Each change that a leader makes to a space is a **rule**, which takes effect whole or not at all. `store/shard/spaces/editing.rs` runs it and passes on what follows. A rule belongs to one part, such as the queue or the outbox. `store/rules/edit/parts.rs` lists what each part may change and call, and the compiler enforces that.
+
+When leader and executor share a node, steps 2 to 7 are [plain calls on one lane](one-edit.md), for a few spaces at a time. A slow handler does not hold up the commit: its event's acceptance then commits first, and its wave later.
+
+A space has one lane, but three kinds of work leave it, as **errands** that read a snapshot on other threads: the building of indexes, the watched queries of a space that has many, and the [first runs of cold handlers](scouts.md). The lane takes a result only if what it read is unchanged.
+
+A commit costs one sync and one write to each peer, whatever it carries. So an idle node commits at once, and a busy one [gathers writes](tick.md) for up to 15 ms, or longer while commits are late anyway. Effects and watch updates for other nodes then [gather](costs-follow-load.md) for up to 8 ms more, so a node's writes do not grow with the cluster.
+
+A lane runs what it accepts, however late it is. Work that it cannot do yet waits before its acceptance, in [one fair queue](one-window.md), where it can still be [refused](../docs/limits.md#overload).
+
+**Architecture: crates**
+
+Within `executor`, a space consists of [parts](executor-parts.md) that own their state, in layers that its `lib.rs` lists. The files in `executor/space/` are the steps that join them.
+
+**Glossary: data and programs**
+
+| Term | Meaning |
+|---|---|
+| [Tenant](../docs/spaces.md#tenants) | Whoever has a space's name between two deletions. |
+| Direct write | A client's write of documents, with no handler. |
+
+**Glossary: the cluster**
+
+| Term | Meaning |
+|---|---|
+| Seed | A node through which others join. In `tidewell-lab`, the number that fixes random choices. |
+| Shard | A share of the spaces, kept by one Raft group. |
+| Copy | One store's replica of a shard. It is a **voter** while it counts towards a majority. |
+| Control group | The Raft group that keeps the **map** of nodes and shards. Its leader is the **controller**. |
+| Lane | A thread that leads and runs some of a node's spaces. |
+| [Fence](../docs/recovery.md#a-lost-majority) | The record that the cluster has gone on without a store, which keeps its old data from serving. |
+| Era | A shard's time from one restore, recovery or loss of all power to the next. Its spaces' seqs leap ahead when one begins. |

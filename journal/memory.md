@@ -234,3 +234,37 @@ These come on top when they are in use, and each has a bound of its own:
 
 While a lane's cache is a quarter over its share, each space has at most 16 handlers under way. A run that waits for a load which has failed, or that gets
 nowhere for 1 s, is then not counted among them. If it has read over 1 KiB, it lets go of that and starts again when its wait ends. It is given twice as long the next time.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Limits**
+
+A request over a limit of size or count gets 413 or 400, which names the limit, and changes nothing. Where waiting helps it gets 429, which leaves the outcome open: [repeat it under its key](../docs/http-api.md#errors-and-retries). Sizes count JSON without white space. [Watches](../docs/live.md#limits) have further limits.
+
+**Limits: values and requests**
+
+| What | Limit |
+|---|---|
+| A space's programs together | 20,000 indexes, and 1,500,000 entries of `on`, `derive` and all other kinds beyond each program's first 16. 256 MiB of `config` and `acceptFrom`, beyond each one's first KiB. |
+| One `upgrade` | Adds, changes or removes 32,000 schedules in all |
+| A listing's snapshot | Two minutes unread, an hour in all, and a space's newest four. A store keeps 32, or fewer under heavy writes. Those read to their end make room first. |
+| Logs | The last 1,000 lines of each space, each cut at 8 KiB. Each program also keeps the last 100 of its own that another, confined one has pushed out. |
+
+**Limits: memory**
+
+`--memory`, 1 GiB by default, sizes a node's caches, and is no limit on the process. **A busy node [needs more](../docs/operations.md#sizing)**, and 40 KiB for a connection whose request waits. Large bodies, watches, [traces](../docs/traces.md) and queues between nodes come on top while they are in use, each [within a bound](memory.md#every-budget-and-bound).
+
+A node of both roles gives each half. An executor has an eighth of its part for compiled programs, which take about six times their source's size, and at least 10 KB, plus what their top levels keep. Those that take over a sixteenth of that room share as much again, and one that does not fit there is evaluated for each run. Compiling 200 KB again takes tens of milliseconds, so add `--code-memory` for many large programs: 5,000 different sources of 200 KB need `6GiB`.
+
+A quarter of an executor's part bounds its watched queries. By default that is about 50,000 that read a dozen documents each, or 40,000 of one space. Further ones get 429.
+
+**Limits: one node's HTTP port**
+
+| What | Limit | Beyond it |
+|---|---|---|
+| Bodies over 8 KiB in flight | 128 MiB, and 32 MiB for one space. All webhooks together have 32 MiB, and one space's at most three quarters of what the others leave. | 429 |
+| WebSockets' waiting requests, at 2 KiB each and their heads, their smaller bodies and their refusals; 128 bytes for each id of any request with over 16 | 32 KiB for each connection, and on top 512 MiB, 128 MiB for one space | 429 |
+| One space's answers that wait to pass from a store to this node | 8 MiB, and four reads on top | Its reads wait, and get 503 after 5 s. |
+| All spaces' such answers, and requests that wait to pass to that node | 32 MiB | Those over 8 KiB get 429. |

@@ -179,3 +179,15 @@ A leader that was 600 ms ahead passed, since a follower echoes a kept entry agai
 
 A second reader found that the wider window was used before `finalize` too. The leader sends its followers the middle of the window, and a follower of a35585d0 allows 600 ms beyond what it is sent. So a stamp could be 1,025 ms early,
 and an old leader could fire its timer a further 400 ms early. Until version 6, the window is therefore that release's: 600 ms behind and 400 ahead. Links with a round trip over 1.2 s commit no event until then.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Architecture: time**
+
+Timers and tokens do need [the time](../docs/time.md). Each second, a node asks a few stores what their clocks show and what they have heard of others'. Any half of the machines includes a right clock, so their readings give an earliest and a latest possible time. Tokens are judged by both.
+
+No doubt about the time is ever stored. A leader that knows the time stamps each event with it, and one that does not refuses events. A machine cannot see that its clocks have missed a suspend, so no copy stores a log entry until a **witness** on another machine has agreed with its time. That may be 900 ms behind the witness's, since a slow link looks the same, and 100 ms ahead. That is a follower, within the commit's own round trip. If the follower gets the entry late, the leader asks it again, and steps down only for a clock that no delay explains, or if its own messages steadily take over 900 ms. Stamps are then final, and timers and cancels go by stamps and the order of the log.
+
+Among five machines or more, two clocks may be wrong. There a new timer is **held** on its leader's monotonic clock until half of all clocks have been read, and only then gets its date. In a space whose code may set a timer with a key, events also wait a further round trip for **referees**, which are up to four other machines. [The journal](never-store-a-doubt.md) has the rest.

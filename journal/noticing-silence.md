@@ -74,7 +74,7 @@ A shorter election timeout would buy the difference, at the price of more needle
 
 ## How the command retries
 
-Requests are tried at every node, and then from node to node for 30 s (5 s for `status` and the start of `cluster remove`), each write to a space under one idempotency key. A node with a bad certificate or an unknown name is passed over, and so is one that refuses the token, until another agrees. A [silent node](../docs/sdk.md#silent-nodes) is left after about a second, and by `watch` after four, if another answers. Otherwise an attempt ends after 20 s without a word, or up to 80 s if it sent a large body. If a write is refused after an attempt that got no final answer, the error says that it may have taken effect.
+Requests are tried at every node, and then from node to node for 30 s (5 s for `status` and the start of `cluster remove`), each write to a space under one idempotency key. A node with a bad certificate or an unknown name is passed over, and so is one that refuses the token, until another agrees. A [silent node](../docs/sdk.md#a-typed-client) is left after about a second, and by `watch` after four, if another answers. Otherwise an attempt ends after 20 s without a word, or up to 80 s if it sent a large body. If a write is refused after an attempt that got no final answer, the error says that it may have taken effect.
 
 ## The client's rules in full
 

@@ -115,3 +115,20 @@ Before the opening of a space was counted, three-node runs with a late generator
 - With a separate executor, a quiet neighbour of 30 floods still waits 20 ms in the model. On a lane with its own it waits 10.
 - Giving way to another lane is tested only in the model and the simulator.
 - Rounds by the tick against sealing at once was not built.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Limits: overload**
+
+- Posts and writes wait before they are accepted, so that an accepted event runs soon. While a node refuses, those that it takes are answered within about 250 ms.
+- A space's usual traffic, up to 1.5 times its rate of the last few seconds, goes first. Spaces get equal CPU time for whatever exceeds that.
+- A short burst, such as a second at three times the peak, only waits, for 1.5 s at most. Once a queue has lasted 3 s without shrinking, the excess is refused. That begins sooner, from 1 s on, if the queue is full, it holds 3 s of work and its requests have waited 1.5 s, or a rise in traffic would harm the usual traffic.
+- If the usual traffic alone is too much for over 2 s, some of that is refused too, first from the spaces that have grown most. Refusing a flood takes CPU time too, so keep a fifth of each node free to spare the others.
+- Refusals end a second after they are no longer needed. They resume at once if the queue grows again within 2 s.
+- Nodes do not add to an overload: they repeat a call to a busy node only after 2.5 s.
+- A space that cannot keep up with its own events for 3 s shows as `overloaded` in `GET S`. It then takes only the posts that it can finish in about 100 ms.
+- Events that only wait for documents to load are no overload.
+
+Repeat a refused request under the same idempotency key, within 30 s at the same node. The longer it has been refused, the more room it gets, so the oldest gets in however often others ask. A node remembers about 250,000 refused requests, and a user's requests without a key count as one.

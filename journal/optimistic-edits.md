@@ -104,3 +104,21 @@ Where the order of edits changes what is shown, as for on and then off, or two n
 
 - Each page is a watch that ends where the next begins, so a new row pushes none out of the list. A page that has doubled is split. A list that has been loaded to its end keeps showing the end, however it grows.
 - No row shows twice, is missing while it moves, or goes back to an older value. One that leaves its page stays as it was until another page has it, or until the query has not found it in the whole list. That costs one more run, with `page.ids`. Edits that are made meanwhile show in that row once it has arrived.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**The npm package: optimistic updates**
+
+| Part | Each function |
+|---|---|
+| `documents: { [id]: (value) => value }` | Edits a document. `undefined` is absence. |
+
+A watch drops an edit in the very update that has the event's writes, so it shows neither the old value again nor the change twice. For that, its other updates wait for the call's answer, or up to 2 s for a slow event. After 3 s, `onStatus` says that the watch is not current.
+
+A client's optimistic calls run in the order in which they were made. Each is sent once the earlier ones to its program are accepted, and those to other programs have finished. So each takes a round trip, and the wait counts towards `timeoutMs`: make one call for many rows. Other calls and writes do not wait.
+
+The edit is taken back if the call fails, or is aborted before it is accepted. After an `UnavailableError` or `PendingError` it stays, and the client goes on trying while it has any watch. A repeat under `error.key` adds no edit.
+
+A call that may have been sent is settled before a later optimistic call goes, even without a watch. If it timed out, the client sends it again. If it was aborted or refused, also by a proxy that lets other requests through, the client uses up its key, so it either has run already or gets `key_reused`.

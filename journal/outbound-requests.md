@@ -127,3 +127,41 @@ Each attempt carries a secret's present value, and a request whose secret has be
 | Any of those escaped as in JSON, a URL, a form or HTML, up to three times over, or read as Latin-1 | Other encodings, such as hexadecimal digits or the compression inside a ZIP or PDF file, and sometimes the backslashes at a value's end |
 | From 8 bytes on: a stretch of ASCII between other characters in the first two rows | A shorter stretch, in any other misreading of the charset |
 | From 6 bytes on: the Base64 of any of the above, in UTF-8 or Latin-1 and in either alphabet, also within longer Base64. So is that of a value of 4 or 5 bytes, if it stands alone with its padding. | Base64 of Base64, of compressed bytes or of UTF-16 |
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Limits: programs' HTTP requests**
+
+A space has at most 16 attempts under way to one host and port, and the others wait. Those with [`limit` or `streamTo`](../docs/requests.md) are not counted there, and can be up to 256 at once. A slow host delays only its own requests, unless hundreds of hosts hang at once. Even then, hosts that have been answering within 2 s keep their share.
+
+A node gives one host or one space at most 1,024 attempts, or an eightieth of its limit on open files if that is less. Waiting for a place is no attempt. A connection is not used again after NTLM, Negotiate or Kerberos. An answer over 32 KiB needs one of 256 places, which hosts and spaces share in the same way. Without one it is left unread, which counts as no silence. When a host can get none, it takes one from an answer that has needed over 5 s for 16 KiB. That attempt ends as after a timeout, and for a minute its host takes no other's place. A space's first 32 large answers keep theirs. Answers are decompressed and redacted on four threads of low priority, of which one space or host gets two at most. Plain ones of up to 8 KiB have four of their own.
+
+**Programs: HTTP requests**
+
+Unless its options say otherwise, a request is sent at least once, always with the same `Idempotency-Key`, and only to a host that the nodes' `--allow-host` names. One that ends in an error may still have arrived.
+
+| Option | |
+|---|---|
+| `body` | At most 256 KiB. A string is sent as it is, and other values as JSON. Bytes throw a `TypeError`. For a form, give `String(params)` and its `Content-Type`. |
+| `retry`, `key`, `limit`, `streamTo` | [When to give up, cancelling, rate limits and streamed answers](../docs/requests.md). |
+
+| An attempt gets | With `replyTo` | Without |
+|---|---|---|
+| A body that is over 256 KiB once decompressed, or is corrupt | Given up | The status decides |
+| Something other than HTTP, or over 1,000 headers | Given up | Given up |
+
+The wait between attempts doubles from 250 ms to 8 s, and is never shorter than `Retry-After`. Over nine minutes it grows to 64 s, if the host answers 429 or fails all the space's requests. Without `retry`, a request is given up, with an error, after an hour and at least ten attempts, or if the server asks to wait over an hour. A removed program's requests go on, and their replies are listed as failures.
+
+A reply's `body` is decompressed, and decoded by its charset or as UTF-8. If the response has a binary type, as are all of `application` but JSON, XML and a few other texts, or does not decode, `bodyBase64` has its bytes, and if both hold, there is no `body`. A URL's user and password become `Authorization: Basic`. HTTPS needs TLS 1.2 or 1.3, and supports neither CBC ciphers nor P-521 keys.
+
+**Programs: secrets in answers**
+
+| From this many bytes | Hidden too |
+|---|---|
+| 1 | The value escaped as in JSON, a URL, a form or HTML, up to three times over, or read as Latin-1. The `Authorization: Basic` of a URL's user and password. |
+| 4 | Its hexadecimal digits, and its Base64 if that stands alone with its padding |
+| 6 | Its Base64 anywhere |
+
+This guards against servers that quote what they got. Whoever may `deploy` can still send a secret to any allowed host.

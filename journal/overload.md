@@ -191,3 +191,17 @@ A periodic job that sets 8 MiB a run passed every limit, and a store whose disk 
 
 A fixed default would either not protect a small disk or stop a busy space whose keys and outcomes alone take gigabytes
 a day, so it follows the disk.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Limits: hops**
+
+A backlog of 64 or more events that are at least two hops from a client, or stem from a delayed send, runs only on spare capacity, and by itself gets no post refused. Posts to the same program wait behind it.
+
+**Limits: a space's backlog**
+
+| When | Then |
+|---|---|
+| 1,000,000 events are ahead of it | Other spaces' effects for it wait, and hold up their later ones for this space. A run of this space fails if it sends to it, and sends within the space more than once. At 2,000,000, so does another program's single send. |

@@ -145,7 +145,7 @@ copies on a machine and at most 26, then 23 s after the loss of the controller's
 ## Not solved
 
 After a lost majority, the numbers of effects between two spaces can disagree, as
-[operations](../docs/operations.md#a-lost-majority) describes. Mending that needs an epoch in each pair's
+[operations](../docs/recovery.md#a-lost-majority) describes. Mending that needs an epoch in each pair's
 numbering. Shards never merge, so a cluster that has shrunk keeps many small ones.
 
 ## A node that never found the new controller
@@ -173,7 +173,7 @@ question put the count out of step. Now only silence from the node last asked ma
 | A machine's cores have been over 63% busy for some seconds, and 8 points more than the mean | Relieves it, at any rate of requests. Each shard weighs its part of that machine's busy time. One goes to the copy, or else the team, that has most room for it. If each is too much for any taker, the busiest is split, down to one space, but not within 10 s of the machine's start or a change of the control group's leader. Shards over 1 GiB only change their leader. Nothing moves while all machines are saturated. |
 | A copy has mostly been behind for 12 s, on a machine that is over 93% busy | Replaces it, if its shard is under 1 GiB and another machine has room. |
 | Eight shards in use are changing, or one for 16 stores if that is more | Lets the others wait, until 3 s after each change. Repairs do not wait. |
-| A machine falls silent | Elects other leaders after about a second, and sends them the calls that waited. [Clients leave it](../docs/sdk.md#silent-nodes) as soon. A post without a key that had gone to the silent machine gets 503. |
+| A machine falls silent | Elects other leaders after about a second, and sends them the calls that waited. [Clients leave it](../docs/sdk.md#a-typed-client) as soon. A post without a key that had gone to the silent machine gets 503. |
 | A store [lags](../docs/placement.md#leaders) | Moves its leaderships to the copies with the most room, and gives them back slowly. |
 | An executor has been silent for 1 s | Moves its leases. If its process has ended, restarted or is stopping, they move at once. |
 | A space runs on another machine than its leader, where an executor is under 15% busy | Moves the lease there between two events, once the leader has lasted 10 s. Each shard moves up to 16 a second. |
@@ -186,7 +186,7 @@ at 128 MiB/s at most. The next new store completes the team again.
 
 Copies of a shard never share a machine, except while one moves between two stores of the same machine. The
 other two copies are then still elsewhere. Near the end of any move, a shard has four voters for a moment.
-If a zone with two of them is lost just then, the shard has [lost its majority](../docs/operations.md#a-lost-majority).
+If a zone with two of them is lost just then, the shard has [lost its majority](../docs/recovery.md#a-lost-majority).
 
 While the control group is down, events, elections and lease handover go on, and known nodes can restart. If stores restart at new addresses, the seeds pass those on.
 A restarted store then serves, but its `/readyz` answers 503.

@@ -49,3 +49,24 @@ Committing them to three local nodes of a development build took about 4 s more.
 CSV needs a header, and has commas, semicolons, tabs or `|` between its cells. Blank rows, and titles above the header, are passed over. A row with too few or too many cells, a second header, or a stray quote, is an error. Each column gets one type, from all its cells in that file:
 
 `1,234.5` and `1.234,5` are numbers, and so is `1,5` between semicolons. A column that leaves a doubt, as with only `1,234`, or `1.234` between semicolons, stops the import until you give `--decimal` or `--text`.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Command line: plain records and CSV**
+
+`tidewell import users.csv --id email --prefix users/` makes each record a document. It reads JSON Lines, a JSON array or CSV, in UTF-8, or in UTF-16 with a byte-order mark. An id may be a string, a number or MongoDB's `{ "$oid" }`. Without `--id`, JSON with a field `value` is taken for an export.
+
+CSV needs a header, and commas, semicolons, tabs or `|` between its cells. Blank rows, and titles above the header, are skipped. A last row with an id such as `Total` is refused, unless `--text` names the ids' column.
+
+A file with tabs may also be a database's dump, in which quotes are text, backslashes escape, and `\N` is `null`. If that would change a cell, and the file does not show which it is, give `--dialect csv` or `--dialect dump`.
+
+| If its cells are | They become |
+|---|---|
+| All `true` or `false`, in any case | Booleans |
+| Either, with some empty, `NULL`, `\N`, `N/A`, `#N/A`, `NaN`, `NA` or `None` | The same, with `null` for those |
+| Only such words, but neither `NA` nor `None`, which may be names | `null` |
+| Anything else, such as dates | Strings |
+
+The import prints each column's type. A file has one decimal mark. Columns that leave a doubt, such as `1,234` or only the like of `1.234`, or that disagree, are all named, and stop the import until you give `--decimal` or `--text`.

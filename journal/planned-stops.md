@@ -22,3 +22,15 @@ its connection is woken, and the request then finds a flag.
 
 An export gave up after three lost snapshots, which one rolling restart can cause. It now starts again up to 30 times, as long as each attempt gets a page.
 Carrying a snapshot over a change of leader was not tried: it would need the same state pinned on every copy.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Operations: restarting**
+
+On SIGTERM a node answers `/readyz` with 503, and hands its work over. If a load balancer has been checking it, the node goes on serving for as long as 16 checks take, but at most 7 s. It then closes its port, and gives open requests 1.5 s. Those that are left, and all watches, end with a retryable error. A node that is removed leaves in the same way.
+
+Each successor takes one shard at a time, once it has caught up with the last, so a busy node hands over for up to 5 s. Allow a node 10 s to exit. If your balancer needs over 7 s to notice a 503, take the node out of it first. For each machine in turn:
+
+- Wait for `/readyz` to answer 200. All its copies have then caught up, and vote. A store that was paused or cut off also answers 503 until it has its votes back.

@@ -28,3 +28,18 @@ ureq reads `HTTPS_PROXY` itself, but applies it to plain URLs too, which would h
 | `NO_PROXY` | Domains with their subdomains, addresses, networks such as `10.0.0.0/8`, or `*`, separated by commas. |
 
 An upload serves one request. It waits in a store's memory for two minutes after its last part. A store keeps 256 uploads, of 64 MiB in all, and drops the oldest for more. If parts are lost, the request gets 503: begin again at step 1.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Proxies: in front of the nodes**
+
+They also take only a node's own answer as final. After a proxy's page, whatever its status, the package and the command try again, unless it refuses the request as too large.
+
+**Proxies: bodies in parts**
+
+When a proxy refuses a large body, the command sends it in parts. Other clients with the right `deploy` can too:
+
+- `PUT /v1/uploads/{hash}?offset=N` with each part in order, of at most 1 MiB. `hash` is the BLAKE3 of the whole body, in hexadecimal.
+- Within two minutes, send the request with no body and the header `Tidewell-Upload: {hash}`. After a 503, begin again.

@@ -43,3 +43,24 @@ Single posts are bound by the client's CPU time for an HTTP request, which one i
 
 The npm package shares a WebSocket, and probes a silent node before it leaves it. Here `post_all` gives the throughput, and a silent node is simply left after 2 s, which doubles with each silence. A needless repeat costs only a look at the key.
 It has no optimistic edits, and does not date its keys anew for a clock that is wrong by more than the retention.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**The Python client: calls**
+
+`token` is a [token](../docs/tokens.md), or a function that gets one, which is called again before that expires and when it is refused. `timeout` is how long a call keeps trying, 30 s by default. With the admin token, `tenant` names the only [tenant](../docs/spaces.md#tenants) to write to. Otherwise the client keeps the one that it first finds.
+
+| Method | |
+|---|---|
+| `post_all(events)` | Posts [up to 1,000](../docs/bulk.md) in order, all or none. It was about ten times as fast as async posts side by side, and fifty times as fast as blocking ones. |
+
+**The Python client: retries and errors**
+
+The client repeats each post and write under one idempotency key, from node to node, so it takes effect once through a failover. It leaves a silent node after 2 s, or 3 s in a `call`. To be safe from your own process's crash or a cancelled task too, pass a `key` of your own. An `Event` has one, so keep the same events for a repeat.
+
+| Class | What is known | Also has |
+|---|---|---|
+| `ProgramError` | A handler, query or derived value failed, and wrote nothing. | `origin`, `stack` |
+| `PendingError` | The event is accepted and runs once, but the wait has ended. Use `result(error.event_id)`. | `event_id` |

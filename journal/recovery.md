@@ -110,3 +110,46 @@ Each of these was put in on purpose, run against seeds 0 to 999 and the scripted
 At first no seed caught the unconfirmed read. Deposed leaders were offered writes too, and their reads waited
 behind those for ever. The last two bugs need an order of messages that random faults did not find, so their
 tests deliver each message by script.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Operations: what a restart waits for**
+
+An old disk looks like a current one. So a store notes its last write in a **marker**, a file with several names `/dev/shm/tidewell-NAME-…`, which no copy of the disk includes.
+
+| After | The store's copies wait for |
+|---|---|
+| A restart of the process alone | A majority of their shard's copies. A copy that a recovery has left as the only voter waits as after a reboot. |
+| The same, for most of the control group | **Every** store. One that was already known to be down, and had lost its votes, gets only 2 s, if any other store answers. |
+
+Losing the marker is safe. To keep it, give a container a `/dev/shm` that outlives it, and leave systemd's `RemoveIPC` off. **Never roll a virtual machine back together with its memory**, since the store cannot always notice that.
+
+**Operations: a stuck space**
+
+| You see | Cause and remedy |
+|---|---|
+| `stuck`, and "no copy can read" | Mend a disk, or bring back a store whose copy is whole. Then retry what has failed with `load_failed`: see [below](../docs/recovery.md#unreadable-events-and-effects). |
+
+**Operations: unreadable events and effects**
+
+If a queued event or effect cannot be read, its space shows as stuck, and clients that wait for it get 503. After 30 s it is listed as a `load_failed` failure of the program `_malformed`, and those behind it go on. Its row stays on disk. Once that can be read, a retry runs the event or sends the effect. Until then a sender with `replyTo` gets no reply. A dismissal deletes the row and answers that sender with `load_failed`, or sends the row if it is a reply. While the row cannot be read, a dismissal needs `--force`, and nobody is answered.
+
+If a space cannot read its record of the effects that it has taken from another, all that the other still holds for it fail in that way. **Some of those may have arrived**, so dismiss those that have, which answers nobody, and retry the others. If their sender is being deleted, such effects are given up, and their target lists that as a failure of `_lost`.
+
+**Operations: a store that stays away**
+
+If one store does not return from a shared loss of power, the others wait for it, and `tidewell status` names it and the command that helps. A shard also waits for a store that died while another had been silent for 8 s, even once that one is back. Start the missing store if you can, even with an empty folder. Otherwise ask any running node:
+
+**Operations: a lost majority**
+
+A shard, or the control group, waits if it has lost two of its three copies. Bring those stores back with their disks if you can, which loses nothing. Otherwise ask any running node:
+
+- The command waits up to 30 s for the survivors to go on. Run it until it finds nothing more, and again if a store had only just started. It refuses if a named store answers, and takes nothing over while an unnamed one is silent, so start that one or name it too.
+
+**Operations: a shard with no copy left**
+
+- Repeat `cluster recover`, naming only the stores that are still lost. A shard that has all its copies back has gone on by itself.
+
+`salvage` reports the damage that it knows of, but does not read every row. A shard with unreadable rows gets no further copy until they are readable or written anew.

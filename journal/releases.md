@@ -56,3 +56,56 @@ These were wrong at first:
 - A release that was given again changed nothing, so a tester's hotfix outlived a rollback. It now gets a new id each time, and a space whose programs are right writes only that.
 - A release replaced a customer's program of the same name, and its rollback then removed that. The space now refuses it.
 - A restore did not notice secrets of prefixes that it could not open, and `--percent NaN` meant all spaces.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Releases**
+
+A **release** is a [project's](../docs/cli.md#projects) programs, under a number, for every space whose name has a prefix. Only the admin token has a right to releases.
+
+**Releases: what a rollout does**
+
+- The cluster does the work. The command only waits for it, and the rollout goes on through any crash once the release is in force. Repeating the command makes no second release, but undoes what single spaces have done to its programs since.
+- A new space has the release before its first post to one of those programs, write, query, read or watch of a derived value, or accepted send. Each of these begins the space, and a webhook does not. The next tenant of a deleted name is a new space.
+- The code is stored once for the cluster. A space stores only each program's name, config and declarations.
+
+`--dry-run` names the pending events, timers and replies that would be left without a handler, and the spaces that would refuse the release. `rollback` takes it too. It does not look at sends to other spaces.
+
+**Releases: a space's own settings**
+
+| A space that was given its own | Gets from each release |
+|---|---|
+| `config` | The release's config, with the space's top-level keys laid over it. Each config that you give replaces the space's own keys, and `{}` takes them away. Unless both are objects, the space's counts alone. |
+| Source for one of the release's programs | The release's code again. Until then it counts as having its last release. |
+
+A `can` or `limits` that the project leaves out stays as the release in force has it. A rollback gives exactly those of its release.
+
+A space **refuses** a release whose code needs more than the space's own `can`, that would pass one of its [limits](../docs/limits.md), or that would replace a program of the space's own. Only a space's first release takes over programs of the same names. A space that refuses keeps its whole earlier release. The command names it and fails, and the cluster tries again every 5 s. A full disk refuses a new release, but no rollback. A full space takes both.
+
+**Releases: counts**
+
+`tidewell releases --prefix` and the [console](../docs/console.md) list the last 100 releases, and any older one that a space still has. A release's failures are those that its spaces have got since they took it and still have, with their derived values and indexes that hold an error. After a rollback they count for no release, so find them with `tidewell spaces --failing`, and [retry them](../docs/bulk.md#retrying-or-dismissing-all-failures) in each space. `tidewell releases` lists the prefixes. With `--prefix` and `--end`, no release is in force there any more, and the spaces keep their programs.
+
+**Releases: prefixes and secrets**
+
+A prefix is plain text, so end it with a separator. `''` means all spaces. Where prefixes overlap, the longest that has a release for the space counts.
+
+**Releases: backups and lost shards**
+
+A whole [backup](../docs/backups.md) has all releases and secrets of prefixes. A space that is restored alone gets its own settings from the backup, and then takes the release that is in force for it. Where none is, it keeps the backup's programs.
+
+One shard keeps the code of all releases. While that shard has no leader, an executor waits for code that it has not yet loaded. If you give the shard up, such events fail with `load_failed`, and the list of releases is lost: deploy the project again.
+
+**Releases: over HTTP and in a server**
+
+Send an `Idempotency-Key` with each change, so that [a late copy](../docs/http-api.md#errors-and-retries) undoes no later one.
+
+| Request | In [`Admin`](../docs/sdk.md#on-a-server) | Effect |
+|---|---|---|
+| `POST /v1/releases` `{ prefix, programs, percent, dryRun }` | `release`, `previewRelease` | Puts a release in force, and does not wait for the spaces. |
+| `POST /v1/releases/rollback` `{ prefix, to, dryRun }` | `rollback`, `previewRelease` | The same for an earlier one. |
+| `DELETE /v1/releases?prefix=` | `endReleases` | Puts none in force. |
+| `GET /v1/prefixes` | `prefixes` | What is in force under each prefix. |
+| `PUT` or `DELETE /v1/secrets/{name}?prefix=` | `setPrefixSecret`, `deletePrefixSecret` | Sets or deletes a prefix's secret. |

@@ -156,12 +156,24 @@ has written was rolled back with its machine's memory, and exits.
 | A majority starts in such a way | They also [wait to know of every layout](../docs/operations.md#what-a-restart-waits-for) that any store has, and go on in a new era. A learner that has applied entries which they lack starts afresh. |
 | A store finishes no sync for 4.5 s | It falls silent, and its `/readyz` answers 503, until one ends. |
 | A voter is silent for 8 s | It becomes a learner, unless fewer than two voters would be left. The others can then restart without it. It is promoted when it has caught up. A voter that has forgotten nothing and is fetching what it lacks does not count as silent, unless the quorum would be smaller without it. |
-| A node starts without that proof while another voter is down and not yet demoted | The group waits for that voter, or for [the operator's word](../docs/operations.md#a-store-that-stays-away). |
+| A node starts without that proof while another voter is down and not yet demoted | The group waits for that voter, or for [the operator's word](../docs/recovery.md#a-store-that-stays-away). |
 | A copy is added | It is a learner until it has caught up and the map names it. |
 | A copy is further behind than the log reaches, or is empty | It pulls a snapshot. One that has been running all along does not wait for a silent voter. A node sends at most four at a time, and 64 MiB/s in all. Each request is for 256 KiB, or up to 2 MiB where round trips are long. The log is kept meanwhile, and [the pace](repair-under-load.md#the-pace-in-040) follows how much of it is needed. |
 | A read from a copy fails | It hands over leadership, and is replaced from a copy that has proved readable throughout. Until then it is kept and serves what it can. It stays a voter, so if another fails meanwhile, the group goes on once the repair has ended. A group of two needs a third copy first. |
 | A copy is removed | It deletes its rows once it has seen the committed change, and a newer copy. Silence or a map never makes it. |
 | A copy has missed a split, and is to be removed or needs a snapshot | It keeps its rows until a running store has shown a copy of each shard that split off from them. That shard needs no leader. Meanwhile the copy stays out of its group, and its store is not ready. |
-| A majority of the voters is gone or has empty disks | The group waits. [`cluster recover`](../docs/operations.md#a-lost-majority) halts the survivors and makes one of them the only voter, with the best of their logs; writes that only the lost copies had are gone. |
-| No copy is left | The group waits. On [`cluster give-up`](../docs/operations.md#giving-a-shard-up), the map names one store as its only voter. That saves the fences and begins empty, with a generation, term and index of n × (2^48 + 2^32). n is 16, or four more than the shard's takeovers if that is more. Each unwritten name then has the tenant n × 2^44, from which new pairs of spaces number their effects too. |
+| A majority of the voters is gone or has empty disks | The group waits. [`cluster recover`](../docs/recovery.md#a-lost-majority) halts the survivors and makes one of them the only voter, with the best of their logs; writes that only the lost copies had are gone. |
+| No copy is left | The group waits. On [`cluster give-up`](../docs/recovery.md#giving-a-shard-up), the map names one store as its only voter. That saves the fences and begins empty, with a generation, term and index of n × (2^48 + 2^32). n is 16, or four more than the shard's takeovers if that is more. Each unwritten name then has the tenant n × 2^44, from which new pairs of spaces number their effects too. |
 | `cluster init` founds a cluster | Each group starts once all of its founders have heard from each other. |
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Architecture: replication**
+
+Only a shard's leader runs its rules. Followers apply the resulting bytes, which hold each written document whole and [compressed](packed-entries.md). A commit needs one of the two followers, so the other gets its entries in batches, up to 100 ms later.
+
+Plain Raft trusts each disk to remember what it synced. tidewell also survives one copy at a time whose disk comes back empty, old or damaged: a restarted copy votes only once it has [proved its disk current](../docs/operations.md#what-a-restart-waits-for), or has caught up with all other voters. A copy that is silent for 8 s loses its vote, so that the other two can restart without it. It gets the vote back as soon as it [answers again](../docs/placement.md#copies).
+
+An election begins 0.3 s after the leader's process ends, or 0.9 s after its machine falls silent. If its disk is slow, the two followers commit, and one soon takes over. [The journal](replication.md#the-rules-in-040) has the full rules.

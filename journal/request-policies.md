@@ -63,3 +63,38 @@ Unlike a cancelled send, a cancelled request has a reply, since its program must
 An answer that a crash loses takes its `Retry-After` along. The record now tells the next leader exactly which requests that can concern, but not how long their servers asked for.
 
 A body is now freed once it has been sent, so slow answers no longer hold theirs. Hosts that never read still do, and places count attempts and not bytes.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Retries, limits and streamed answers**
+
+A program's [HTTP request](../docs/requests.md) is by default sent as soon as possible, tried for an hour, and answered in one piece. Four options change that.
+
+In a [test](../docs/testing.md), retries and limits go by the test's time, and a `Response` with a stream for its body is passed on as it comes.
+
+**Retries, limits and streamed answers: the reply**
+
+A request with `replyTo` gets exactly one reply, however it ends. An error comes as `{ context, error, attempts, mayHaveArrived }`. If `mayHaveArrived` is false, the server has surely had no attempt, so there is nothing to undo. An attempt that was answered with 500 has arrived. A reply with a `status` has `attempts` too, if its request has any of these four options.
+
+**Retries, limits and streamed answers: `retry`**
+
+| | |
+|---|---|
+| `forMs` | No attempt begins later than this after the first: at most a week. One that is under way then goes on, within `timeoutMs`. |
+
+Either takes the place of the hour. The request is given up at whichever comes first, or as soon as `Retry-After` asks for a wait beyond `forMs`.
+
+An attempt counts even if a change of the space's leader leaves it without an answer. A whole [restore](../docs/backups.md) takes the count back to the backup's, and each request that has waited through a restore may have arrived.
+
+**Retries, limits and streamed answers: `limit`**
+
+| | |
+|---|---|
+| `name` | All of a space's requests with this name share the limit, and each is held to the numbers that it gives. A [confined](../docs/confinement.md) program's names are its own. |
+| `perSecond` | The most attempts that leave in any second, spread evenly: from `1 / 60` to 10,000. |
+
+Retries count. The other requests wait on disk for as long as it takes, the oldest first, and `tidewell queue requests` lists them.
+
+A limit holds when the space's leader changes. The former leader breaks its attempts off, and the new one begins after 2 s, plus a second or the time between two attempts if there is a `perSecond`. Only a machine that is frozen keeps its connections open meanwhile, and may send what it had begun when it wakes.

@@ -87,10 +87,10 @@ If copies moved or shards split between the snapshots, the later state counts:
 |---|---|
 | A store was retired between the snapshots | Start it too, since it may be the only one that knows. It exits as retired once the control group is back. Its folder stays, with every copy of which it has seen no newer one. |
 | The later members have a majority of their copies | They go on, and the former members drop theirs. |
-| They do not, or a split is in no copy | The shard waits, and its older copies are kept. Its stores log `every copy is older than the map`, or are not ready. Run [`tidewell cluster recover`](../docs/operations.md#a-lost-majority) without `--lost`, until it finds nothing more. Each shard goes on from the newest copy of its spaces, even one from before a split. |
+| They do not, or a split is in no copy | The shard waits, and its older copies are kept. Its stores log `every copy is older than the map`, or are not ready. Run [`tidewell cluster recover`](../docs/recovery.md#a-lost-majority) without `--lost`, until it finds nothing more. Each shard goes on from the newest copy of its spaces, even one from before a split. |
 | A store was fenced between the snapshots, and its own is from before that | It stays fenced, and exits. To undo a recovery, all snapshots must be from before it. |
 | A store exits as `named as lost`, though all snapshots are from before that | A store that knew of the fence kept running, or kept its folder. Do not empty or retire the one that exits. Restore all stores again. |
-| An executor logs that it refuses a store which was `named as lost` | It remembers a [fence](../docs/operations.md#a-lost-majority) that the restore has undone. It drops that once a store that had the fence too is ready without it, or when it is restarted. |
+| An executor logs that it refuses a store which was `named as lost` | It remembers a [fence](../docs/recovery.md#a-lost-majority) that the restore has undone. It drops that once a store that had the fence too is ready without it, or when it is restarted. |
 | A store was down when the others' snapshots were taken, has a later snapshot, and starts more than 2 s after them | It exits, and asks for an empty folder. |
 
 ### What is lost
@@ -126,3 +126,22 @@ No disk can tell that it is old, so a rollback is noticed only when someone reme
 The space's leader then logs the error `the space has been rolled back` with that evidence, and counts it in
 `tidewell_store_rollbacks_noticed_total`. `GET S` shows the time as `rollbackNoticedAt` from then on, and so do `tidewell status --space` and the console.
 The space's seq leaps by a further 2^32, past the lost ones. If all nodes were stopped and all snapshots are of one moment, nothing is noticed, and the promises hold all the same.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Restoring stores from disk snapshots: how to do it**
+
+- Start all stores, even one that was retired between the snapshots. The cluster waits for each, and `tidewell status` names the missing ones.
+
+| If | Then |
+|---|---|
+| An executor refuses a store as `named as lost` | That ends once the stores are ready, or when you restart the executor. |
+| A store exits and asks for an empty folder | Give it one. It was down during the others' snapshots, and they have gone on without it. |
+
+**Restoring stores from disk snapshots: what is lost**
+
+| If this is lost | Then |
+|---|---|
+| A secret, or the record that a request carried it | An answer could quote it, so waiting requests with secrets get replies without headers or body. |

@@ -22,7 +22,7 @@ One that is rolled back within the round trip still stops, as above.
 ## Not understood is not absent
 
 Editing each of the sixty places would have left the next one to be written wrong. Instead the reader refuses a later format before any rule sees the row, with a problem of its own
-that no rule for damage matches. A damaged row of a known format is still passed over where [the manual](../docs/storage-format.md#malformed-rows) says so, since one bad row must not stop a space.
+that no rule for damage matches. A damaged row of a known format is still passed over where [the manual](../docs/recovery.md#malformed-rows) says so, since one bad row must not stop a space.
 
 The audit also found:
 
@@ -94,3 +94,40 @@ Refusing the folder by its label would have met the second need and not the firs
 The decoder for 0.4.0's deltas stays for the same reason: the log of such a folder holds them, and so can that of a cluster which was finalized just before.
 
 **Tried with the real 0.5.0.** A store and then an executor of 0.6.0 were started in a running cluster of version 4. Each stopped with the advice, the label stayed at 4, and 0.5.0 took the folder back. Four clusters of version 5 were rolled to 0.6.0 under the promise checker's load, finalized and then harmed, three with nodes of both roles and one with separate executors. None broke a promise, in about 300,000 checks each. Nor did one that was rolled to 0.6.0 and back. In two more runs, one in each layout, a store was emptied, paused and put back to an old disk while the releases were mixed, with the same result. No clock was wrong and no link was cut in any of them.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Upgrades**
+
+The cluster has one **version**, which says what its messages and stored rows look like. A release that changes those supports two versions, and uses only the older until you **finalize**. 0.5.0 supports versions 4 and 5, and 0.6.0 versions 5 and 6.
+
+**Upgrades: steps**
+
+- Read the new release's changelog, and take a [backup](../docs/backups.md). Restart `backup --follow` with the new binary, which takes points from nodes of both releases.
+- [Restart each node in turn](../docs/operations.md#restarting) with the new binary, and the same flags and data folder. `tidewell status` shows each one's release and versions, and the cluster's version.
+
+Finalizing is refused while a node is down or has the earlier release. Start or upgrade those that it names, or retire a dead one with `tidewell cluster remove`. It returns once every running node has the new version, and is safe to repeat. A release that brings no new version needs none.
+
+**Upgrades: version 6**
+
+Once it is finalized, a send to another space is for the [tenant](../docs/spaces.md#tenants) that its address names, and plain `acme` is the tenant 0. So `tidewell cluster finalize` first lists the spaces that have another tenant, as `acme@7`. If there are any, it changes nothing. Write those addresses into the programs that send to them, which works once all nodes run 0.6.0. Then run it with `--yes`.
+
+A send that was stored before is for the tenant that its target has when you finalize.
+
+These also begin only then: the mark [`kept`](../docs/http-api.md#errors-and-retries) on refusals, a cluster's [own signing key](../docs/tokens.md#signing-in-your-own-server), `tidewell cluster history`, more shards for each store, teams in the map, one default `--space-size` for all stores, watches that go on through a split, and calls that go round a cut link. Until then, sends to a name's next tenant and tokens after a restore are judged by the clocks.
+
+**Upgrades: going back**
+
+Afterwards the earlier binary exits, with one of the first two messages below. To return to it, restore the backup of step 1 into a new cluster, which loses all that came since.
+
+**Upgrades: refusals**
+
+| Message | What to do |
+|---|---|
+| `the data folder has format 6, which this release of tidewell does not support` | Start the node with the cluster's release. The folder is unchanged. |
+| `the cluster has version 6, and tidewell 0.5.0 supports only 4 to 5` | The same, for an executor or a store with an empty or old folder. |
+| `the cluster has version 4, and tidewell 0.6.0 supports only 5 to 6` | Start the node with 0.5.0, bring all nodes to that release, and finalize. |
+
+A new cluster begins at the newest version that all its seeds support.

@@ -71,3 +71,18 @@ x86-64-v2. `Sandbox::new` takes 6 ms.
 - JavaScript prints 2^60 as plain digits, which would be read back as a `BigInt`. Such numbers are written with an exponent.
 - `JSON.stringify` turns a `Map` into `{}`, and a rejection in a promise that nobody awaits goes unseen. Both would commit a wrong state in silence, so both fail the run.
 - We expected a plain `switch` to beat the emulated computed goto, which goes through two tables. The loop took 1,517 µs before and 1,539 µs after, so the change was taken out.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Programs: runs**
+
+- Work at the module's top level is done once and reused, unless it logs, reads the time or draws a random number. Only then does it count against each run's CPU limit. A deploy gives it 1 s.
+
+**Programs: `ctx`**
+
+| In handlers only | |
+|---|---|
+| `event` | `{ id, key, stream, seq, acceptedAt, attempt, source, cause }`. `source.kind` is `user` (with `user`, and the token's `claims` if it has any), `effect` (with `space`, `program`, and another space's [`tenant`](../docs/spaces.md#tenants) unless that is 0), `reply`, `schedule`, `hook` or `change`. In `onChange`, `stream` is the prefix. |
+| `send(address, payload, options)` | Posts an event to `program/stream` or `space/program/stream` after the commit. A program in another space must list the sender in its `acceptFrom`, as `"space"`, `"space/program"` or `"*"`. A name that was used before needs [its tenant](../docs/spaces.md#tenants), in the address and in `acceptFrom`. |

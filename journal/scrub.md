@@ -109,3 +109,25 @@ If the bad block is in an only copy's table of spaces, its whole shard answers 5
 ## Files that are shortened under it
 
 A reader feared that a deleted file, which is given back a little at a time, could pass for a damaged one. It cannot. A file of the log has lost its name by then, and one of rows counts only if it fails alike after a new opening, which no longer has it. `the_scrub_takes_no_file_for_damaged_…` does that three times running.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**A store's data folder: the scrub**
+
+Once a day, or every `--scrub-every`, each store reads all its data from the disk, verifies the checksums, and makes the checks of a start. It reads 8 MiB a second, or more if it must, and needs a file system with direct I/O. By default, the first pass begins one to two hours after a start. Damage is logged. Rows and entries are repaired from the other copies, and an only copy needs a backup instead. Any store writes the rest anew from memory: `LABEL`, the log's files and RocksDB's manifest. A log's repair needs room for twice its live entries.
+
+**A store's data folder: a bad file**
+
+A file with a bad block cannot be replaced alone, so the store restarts itself and fetches all its rows. Stores do that one at a time, and only while the other copies of their shards are sound. Until then the store serves what it can read, but is not ready, and slows down because its compactions fail.
+
+A store keeps reading what it has failed to read. Once all of a file or copy reads again, it counts as sound, so an error that passes needs no repair, even if it struck all stores.
+
+If the disk lacks room for the repair, the store deletes `corrupt-N/state/` once each shard has two sound copies elsewhere. When the room has run out, one that has just been read throughout will do, beside a damaged one. Otherwise the repair waits: enlarge the disk, or move that folder to another.
+
+**A store's data folder: moving a state back**
+
+A store moves its state back by itself if no other store has its rows, and all of it reads again.
+
+- Remove `state-unused` once the cluster is fully replicated.

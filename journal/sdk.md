@@ -87,3 +87,101 @@ for an older state after reconnecting, and reporting the last refusal after an u
 only the ports. A code block that is neither saved, run nor marked as skipped fails the test. Preparing
 the README for it showed that its first example started a cluster with `&` and deployed at once, before
 the cluster could be up.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Command line**
+
+- A JSON argument is the text itself, `@FILE`, or `-` for standard input. Its numbers stay exactly as written.
+- If the output's reader leaves, `list`, `export`, `watch`, `logs`, `changes` and `dev` end. Other commands finish their work.
+- `watch` and `logs --follow` outlast outages, and end when the token expires. `watch` prints the whole state again when it reconnects, and `logs` all lines if a restore has undone its last. A space keeps only its last 1,000 lines, so `logs --follow` can miss some of a burst. It then says how many on standard error.
+- `failures retry` and `failures dismiss` go on after an id that is refused, name it, and fail at the end. With [`--all`](../docs/bulk.md#retrying-or-dismissing-all-failures) they only count those.
+- If its stream is silent for 6 s, as behind a proxy that buffers, `watch` polls once a second, and prints the whole state at each change. It tries the stream again every two minutes.
+
+**Command line: finding the cluster**
+
+An empty URL or token is an error. The command works through [proxies](../docs/proxies.md). It tries node after node for 30 s (`status` for 5 s), unless all refuse its connection, and no write takes effect twice. If it cannot tell whether a write took effect, its error says so.
+
+**Command line: projects**
+
+`tidewell deploy` gives each space its programs in one commit, and changes no space if any program is refused. `--dry-run` only checks that, and names the pending events and timers that would lose their handler. `--prefix` makes a [release](../docs/releases.md) for many spaces. Until an [upgrade](../docs/upgrades.md) from 0.5.0 has been finalized, programs go one by one.
+
+- If a space was given its own value for one of those four, by `deploy FILE` or over HTTP, `deploy` keeps it and says so. `--reset` gives it the project's, and a project's `can` or `limits` always replaces the lack of one. To tell, `deploy` uses the program's `annotation`.
+- The commands find the project, its space and its `.tidewell` from a subfolder too.
+- Within the project, `deploy FILE` and `upgrade` give one of its files the same code as `deploy` does.
+
+**Command line: `tidewell dev`**
+
+It runs the project on a one-node cluster of its own, whatever `TIDEWELL_URL` says, and prints logs and failed events. When you save a file, it deploys what changed and reloads open pages. A program with an error keeps its last good code. Delete `.tidewell` to start afresh.
+
+Use it only for development, since any process on the machine can get that token. It listens on loopback alone, and refuses other host names, and origins that `--allow-origin` does not name.
+
+**Command line: a local cluster**
+
+`tidewell cluster up` runs three nodes on loopback until you stop it, and goes on if one dies. Run again on the same folder, it reopens the data. `tidewell cluster add` starts one more node. [Operations](../docs/operations.md) covers `tidewell node` and the other `cluster` commands.
+
+| In the folder | |
+|---|---|
+| `cluster.json` | `{ token, nodes: [{ name, role, url, pid, data, command }] }`, written once every node is ready, and for its owner alone. A node's `command` starts it again. |
+| `secret`, `layout.json` | The cluster's secret, and its nodes' options. |
+| `NAME/`, `NAME.log` | Each node's data and log. |
+
+**The npm package: a typed client**
+
+| Option of `Client` | |
+|---|---|
+| `url` | One or more nodes, or a proxy. Spell them as `GET /v1/cluster` does, and the client finds the space's leader. |
+| `token` | A [token](../docs/tokens.md), or a function that gets one, which is called again before the token expires and when it is refused. A 401 is final only from two nodes, if `url` has so many. |
+| `timeoutMs` | How long a call keeps trying; 30 s by default. Raise it for large writes on a slow link. |
+
+| Of `client.program<typeof P>(name)` | |
+|---|---|
+| `query(name, args)`, `watchQuery(name, args, listener)` | The same for a [query](../docs/indexes.md#queries). While that is not deployed or cannot load, its watch asks again every 1 to 2 s. |
+
+Results have the types that are left after JSON, so a `Date` is a `string`. Nothing checks a payload at run time, so a handler must check what it does not trust. To order two events, await the first one's `post`, or put both into one batch.
+
+For throughput, keep one client for a space, and make calls without awaiting each. Reads then take turns, 256 at a time. Writes and posts share a WebSocket, at about a twentieth of the CPU time of `fetch`. While idle, it keeps no script alive. Beyond 100,000 under way, a call fails with `overloaded`.
+
+**The npm package: documents**
+
+An integer beyond ±2^53 is an exact `BigInt`, also with the exported `parse` and `stringify`. A value that is not JSON, such as `NaN`, a function, a `Map`, a `Blob` or an invalid `Date`, is a `TypeError`, and nothing is sent.
+
+**The npm package: watches**
+
+`watch({ ids, prefixes }, listener, options)` gives the listener the whole watched state, at once and after changes. It may skip states, but not the last, and never goes back, unless the space is [rolled back](../docs/snapshots.md). A snapshot never changes, and shares unchanged documents and rows with the next, so do not modify them. The client reconnects for as long as it takes, until `client.close()`.
+
+| Option | |
+|---|---|
+| `onCurrent(seq)` | The last snapshot holds through `seq`. That soon reaches each of this client's own commits, at the cost of a read. |
+| `onEnd()` | Follows `onClose`, and an `onError` that has ended the watch. |
+
+**The npm package: without a WebSocket**
+
+If no WebSocket gets through, watches stream over HTTP with the same promises. They poll once a second if a proxy buffers that stream, or if a browser's connections would run short. Hidden tabs poll every 5 s, and large states less often.
+
+**The npm package: silent nodes**
+
+With several nodes in `url`, the client and the command leave one that hangs after about a second, or after four if they only watch. A slow handler is waited for. With a single URL it takes 7 to 10 s to notice a dead connection, and longer for a large upload.
+
+**The npm package: retries and errors**
+
+The client repeats each post and write under one idempotency key until it has a final answer, so it takes effect once. Every call takes `timeoutMs` and `signal`. Posts and writes also take a `key` of your own, in ASCII without spaces. The client's own keys work even if its clock is behind by more than the retention, at the cost of a further request.
+
+A call keeps the user and tenant of its first token, and so does this client's repeat under `error.key`. If the token function gives somebody else's token meanwhile, the call goes on under its own until a node refuses that.
+
+After an `UnavailableError` the first attempt may still arrive, so the client reports a refused repeat as another `UnavailableError`, unless the refusal [is final](../docs/http-api.md#errors-and-retries). It cannot know of a copy that a browser or proxy has sent, or of another client's attempt. So a write's refusal has `mayHaveTakenEffect` unless it is stored under the key. Mend the cause and repeat it under `error.key`, never under a new one.
+
+A [full space's](../docs/limits.md#disk) refusal may be that of a copy which a browser or proxy has sent, while the first is still on its way. So over HTTP the client uses its key up before it throws a `RequestError`. If it cannot, or the `key` is yours, the refusal is the `cause` of an `UnavailableError`.
+
+**The npm package: on a server**
+
+| For | Methods |
+|---|---|
+| Programs | `deploy(space, name, { source, config, can, … })`, `deployAll(space, programs)`, `program`, `programs`, `removeProgram`, `schedules`, [`usage`](../docs/usage.md#usage) |
+| [Spaces](../docs/spaces.md) | `spaces({ prefix })`, `tenant(space)`, and `deleteSpace(space)`, which returns the next tenant |
+| [Identity providers](../docs/sign-in.md) | `addIssuer({ url, audience, space, can, … })`, `issuers()`, `removeIssuer(url)` |
+| [Change feeds](../docs/change-feeds.md) | `feeds()`, `addFeed(name, { prefix, keepMs })`, `removeFeed(name)`, `changes(name, { after, part, follow })` |
+| [Releases](../docs/releases.md) | `release(prefix, programs)`, `rollback(prefix, to)`, `releases(prefix)` and more |
+| Pending work | `timers(space)`, `cancelTimer(space, id)`, `requests(space)`, `cancelRequest(space, id)` |

@@ -54,3 +54,13 @@ Until then the store serves as usual, keeps `UNWIPED`, and logs the bytes that i
 | The log | Twice the size of the entries that it still keeps. |
 | A state of up to about 1 GiB | The state's size. |
 | A larger state | Up to about 7 GiB. |
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Operations: programs' secrets**
+
+Stores encrypt these under the cluster's secret, so keep that file apart from the data folders and their copies. A folder still shows each secret's name and length, and which of a space's secrets are equal.
+
+The cluster's secret can be [changed](../docs/secret.md). Under a wrong one the cluster serves, but requests that carry a program's secret wait, and stores log their spaces. If it is lost, set or delete those secrets. A waiting request that had already been attempted then fails, since its answer could not be redacted.

@@ -18,3 +18,11 @@ Options marked *reasoned* were not built.
 - Setting a value twice looked harmless, so changes had no keys. But a request that waited in a frozen node, and that its client had long repeated elsewhere, took effect again when the node woke. On real nodes that undid a rollback, put a replaced secret back, revived a removed issuer and removed a feed. The record now has the keys of its last 1,000 changes, about 11 bytes each. Keys within each value would go with a value that is removed.
 
 The price is a bound of 1 MiB, since every node gets all of it with each change. Anything large is kept elsewhere and named by its hash, as a release's code is.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Architecture: settings and releases**
+
+The map also holds the cluster's [settings](settings.md), such as which release is in force under each prefix. A shard logs them before it acts on them. Its leader then moves its spaces to their [releases](releases.md), one commit each, in the lane's spare time (`store/shard/rollout.rs`). Code is kept once, in a space of the cluster's own, the **library**, from which each executor loads it.

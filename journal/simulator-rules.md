@@ -145,3 +145,56 @@ cargo bolero test --toolchain nightly -T 300s -p tidewell-store fuzz::requests -
 | `tidewell-replica` | `fuzz::envelopes` | Changes to envelopes between three live copies, with writes, restarts and wipes | |
 | `tidewell-store` | `fuzz::requests` | Encoded requests to a live shard | The feed has no gap, and a new leader can open the space |
 | `tidewell-control` | `fuzz::control_messages` | Encoded messages to a member, a foreman and the controller | |
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**The simulator**
+
+A seed simulates about 30 s, in about half a second of one core. One process keeps about 22 cores busy. The exit status is 1 if any seed fails. `--help` lists further scenarios.
+
+**The simulator: faults**
+
+A run founds a cluster, starts clients, plays overlapping faults of [the fault model](../docs/guarantees.md#the-fault-model), restores from snapshots and bursts of work, and then heals everything. The seed also draws the cluster's shape and its limits, which are often tiny.
+
+A lane stands still for 2 ms for each space that it opens, so takeovers take time. Threads, sockets, TLS and the storage engines are not simulated. [`tidewell-lab chaos`](../docs/checker.md) covers them, with the same clients and checker. No scenario removes a secret.
+
+**The simulator: what is checked**
+
+| When | What must hold |
+|---|---|
+| Always | A run is noted for [traces](../docs/traces.md) at most once, and only after its commit. |
+| After a wave is refused for its size | The next is smaller, or its only run fails. |
+| Within two minutes of healing | Every shard has three current copies, and all queues have drained. A large backlog under tiny limits gets five minutes, if it keeps moving. |
+| At the end | All that clients sent and got keeps [every promise](../docs/guarantees.md). Handlers' times and cancels are judged by the true time. Keys and outcomes last for the retention, and then go. |
+
+| Flag | What must hold |
+|---|---|
+| `--twins` | A program that is removed and deployed again answers as one under a fresh name does. A space that keeps losing its cache answers as a warm one does. Every way to read an index agrees with a listing. |
+| `--late-lanes` | A thread that is always late still runs the events that it accepts, in the same round. |
+| `--splitting` | The usual checks hold while busy shards split again and again, with a fault at each step. |
+| `--feeds` | The usual checks hold with a [change feed](../docs/change-feeds.md), which skips, reorders and invents nothing, through splits and restores too. |
+| `--tenants` | While a name passes from tenant to tenant, no write, token or change feed crosses from one to another. |
+| `--cold` | The usual checks hold while bursts meet emptied caches, and handlers first run on other threads. |
+| `--bulky` | Letters, replies and errors of up to 200 KB arrive once, and none is larger than its sender reckons. |
+| `--accounts` | A slow and a failing confined program fill their [accounts](../docs/confinement.md#accounts). No send or reply is lost, and their owner and neighbours go on. |
+| `--releases` | No run or query sees half a [release](../docs/releases.md), or one that was not in force. No space goes back unasked or loses its own config, and every rollout ends, through splits too. |
+| `--requests` | No request gets more attempts than its `retry` allows, or passes its `limit`. Each gets one true reply, after its parts, which are in order and hide secrets. |
+| `--confined` | A confined program reads and writes only what its rights allow, while those are widened and narrowed. |
+| `--calm` | A fleet under load meets one disturbance, such as a loss, a join or a starved store. Each order has a [reason](../docs/placement.md) that the disturbance justifies, and a minute later nothing moves and no post waits over 250 ms. |
+| `--full` | A full space's rows grow only by [its allowances](../docs/limits.md#disk), and it takes writes again once it is emptied. |
+| `--ready` | From the moment that all stores are ready, the loss of any one stops no space. |
+| `--timers` | Under one wrong clock, no timer comes over a second early by the true time, and no cancel or `Date.now()` is off by more. |
+
+When a seed fails, fix the cause, give it a direct test, and add the seed to `crates/lab/tests/sim.rs`, which `cargo test` runs with seeds 0 to 119. The code names its rare branches with `mark!`, and the summary lists those that no seed reached.
+
+**The simulator: a fleet**
+
+`tidewell-lab sim --machines 100` simulates machines of one core, on which packets, handshakes and syncs take time. Under load, the fleet loses the control group's leader, then half of its machines for 20 s, and then all power. Memory grows with the square of the nodes, and 1,000 take about half an hour.
+
+**The simulator: fuzzing**
+
+Each fuzz target gets a second of random inputs in `cargo test`. For a longer run, guided by coverage:
+
+[The journal](simulator-rules.md) lists every target, fault and check.

@@ -1,6 +1,6 @@
 # Outwaiting spells of stolen time
 
-This follows [room and robbery](room-and-robbery.md). [The manual](../docs/placement.md#patience) has the rule.
+This follows [room and robbery](room-and-robbery.md). [The manual](../docs/placement.md#leaders) has the rule.
 
 ## The problem
 

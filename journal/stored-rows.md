@@ -169,3 +169,53 @@ trigger that quotes it shows `{"error": {"code": "invalid_value", …}}` in its 
 whole. Format 1 was written by commit 0441ac2, format 2 by cd28f54, and format 3 by a2ee685b.
 
 A header of formats 1 to 3 is read as saying that all derived values and indexes of its space are stale, since those releases computed some programs otherwise.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Storage format**
+
+From format 5, the log also holds each shard's range and members, and those can show one voter taking the place of another.
+
+| Where | What |
+|---|---|
+| A send, in a timer, an undelivered effect or a failure | The [tenant](../docs/spaces.md#tenants) that it is for. |
+| The time of a deletion, of a whole restore, or of giving a shard up | The largest number, in place of a time. Such a name refuses all sends that name no tenant, and after a restore all tokens but those of the cluster's own key. |
+| A space's data | The list of confined programs whose [accounts](../docs/confinement.md#room) are beyond their allowances. |
+| An HTTP request | Its [options](../docs/requests.md), a record of its attempts, and a row for its key. |
+| The space `.releases`, which no client can name | All releases and their code, and a copy of the cluster's settings for backups. |
+| The control group's rows, and a row of each shard | The cluster's settings: the releases in force, prefixes' secrets, feeds and issuers, and the keys of their last changes. |
+| The control group's rows | The teams of stores, the cluster's history, and the size of disk that sets the default `--space-size`. |
+
+**Storage format: rows**
+
+The Bloom filter of each RocksDB file also lists its keys up to the tag, so a scan leaves out the files that have none of its rows. Files from before 0.6.0 lack those entries and are always searched, and 0.5.0 ignores them.
+
+A value is one byte of format version, and then a [postcard](https://postcard.jamesmunns.com) encoding of its type. JSON is kept as compact text. From format 6, the user of an event may be followed by the byte 0xff and its [claims](../docs/sign-in.md). Secrets are encrypted with AES-256-SIV, under a key that BLAKE3 derives from the cluster's secret. While that is [changed](../docs/secret.md), each is stored under both.
+
+| Table | Holds |
+|---|---|
+| Data | Documents, derived values, indexes, programs, secrets, failures and usage. From format 5, also notes of removed programs, of new derived values and of deleted targets. An index's entry with an escape in it is then wrapped in `{"unescaped": …}`, which measures its keys without escapes. |
+| Queues | Pending events, changes whose `onChange` events have yet to be made, undelivered effects, timers, schedules and HTTP requests. |
+| One for each segment of a change log | What each commit wrote, in rows that are numbered as they commit, under the shard's first hash. A row in Data lists the segments. |
+
+Those last tables are dropped whole, so a key lasts between 1.125 and 1.375 retentions, not counting time in which its shard was down. Until then, a key takes about 36 bytes on each copy once compressed, and a small outcome 28. An event of the [main benchmark](../docs/benchmarks.md) leaves 78. A store's newest 1 to 2 GB are not compressed.
+
+**Storage format: malformed rows**
+
+| Row | Effect | Repair |
+|---|---|---|
+| A space's header | Every request to the space fails, and effects for it wait. | `tidewell spaces delete NAME --yes --force`, which cannot check its tenant. Then restore it from a backup. |
+
+A row in a later release's format is not malformed: whatever needs it gets 503, and the row stays. If a stored value is not JSON, a list, reply or trigger shows `{"error": {"code": "invalid_value", …}}` in its place.
+
+**Storage format: changing a message or row**
+
+Postcard names no fields, so adding or moving one changes the bytes, and the release before could not read them. Tests pin those of every variant.
+
+- Leave each released layout as it is. For a message, append a variant. For a row, append a variant or add a layout, and keep reading the old one. A row begins with the version of the cluster that wrote it, by which a restore refuses a later cluster's backup.
+- Send or write it only once the cluster has that version. Rules find that in `Setting::version`, and all else in `MapChange::cluster_version`.    The same goes for a new kind of log entry, and a new format of RocksDB's files. A compiler whose output means something else needs a new edition instead. Put its line before those of the last stamp, so that the release before runs the new output as it is.
+- List a new type of row in its crate's `pinned.rs`, and record the pins. Compared with the last version's files in `crates/node/tests/pins`, they may only gain lines, which the test checks.
+
+The code under `cfg(feature = "next")` is an example of both. Only the test build in `crates/lab/next` has it.

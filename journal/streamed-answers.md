@@ -54,3 +54,19 @@ took about a millisecond. A turn now goes on with its line's other work for 5 ms
 A large stream is bound by one commit for each 256 KiB, about 7 ms here. With a secret it is bound by the search, at 9 MB a second, which reads each part in up to four layers of escapes and as Base64.
 
 A handler that threw at each part of an endless answer filled a space of 64 MiB with its failures, and the stream then waited. As a confined program it stopped at its account, and the owner went on writing.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Retries, limits and streamed answers: `streamTo`**
+
+The body of an answer with a status of 2xx goes to that stream in parts, as `{ context, attempt, text }`. They come in order, about every 100 ms, and before the reply, which then has no `body`. Any other answer is an ordinary reply. `streamTo` needs `replyTo`.
+
+- A part has at most 256 KiB. The answer may have any size, but an attempt ends after 10 minutes. A part may end within a line, but not within a character.
+- An answer that breaks off is asked for again, and so is one whose space changes its leader. A higher `attempt` then means that the text starts over. Parts count only if their `attempt` is the reply's `attempts`.
+- The next part waits until the last has been handled, and while the space or a disk is full. The server is then not read, so a slow handler gets fewer and larger parts. A part whose handler fails is listed as a failure, and the others go on.
+- [Secrets stay hidden](../docs/requests.md#secrets-in-answers) across parts. So if the request has one, a part's last characters wait for the next while they could begin it. If such a request has waited through a restore, its reply is [`withheld`](../docs/requests.md#secrets-in-answers), and it may get no parts.
+- The body is read as text, in its charset or as UTF-8, and bytes that are not text end the request with an error. Compression is not asked for, and only gzip is understood.
+
+Requests with `limit` or `streamTo` do not count among the [16 at once](../docs/limits.md#programs-http-requests) to one host.

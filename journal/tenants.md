@@ -61,3 +61,32 @@ A token's `iat` says when it was signed. Only a name that was last deleted by a 
 Deleting a former tenant again answers 200 while the name is empty. An empty name has its next tenant's number already, so a deletion can add
 `?seen=SEQ`, with the `seq` of `GET S` or 0 if that shows `deleting`. It then gets 412 if the name was empty at that seq and has been written to since, and 200 if it has been
 deleted since, and needs no header. The command and the npm package send it.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Listing and deleting spaces: tenants**
+
+A deleted name can be used again, by its next *tenant*. A tenant is a number: 0 at first, and then the `tenant` that the deletion and `GET S` give. [Giving up a shard](../docs/recovery.md#giving-a-shard-up) gives all its names a new one. Seqs go on rising, and no id recurs. A token, write or send acts only on its own tenant, however late it arrives.
+
+| | Names its tenant with | For another it gets |
+|---|---|---|
+| A send to another space | The address, as in `acme@TENANT/inbox/add`. Plain `acme` is 0. | An `undeliverable` failure, which gives the present tenant's address |
+| An entry of `acceptFrom` | `acme@TENANT` or `acme@TENANT/program`. Plain `acme` is 0. | An `undeliverable` failure, which can be retried once the entry is right |
+
+A send keeps its tenant while it waits and when it is retried. So one that was committed before its target's deletion fails, even if it is delayed. To answer a sender, take its tenant from the event: with `const { space, tenant = 0 } = ctx.event.source`, send to `` `${space}@${tenant}/inbox/add` ``. A program needs no tenant for its own space, and a [right to send](../docs/confinement.md) names none.
+
+`GET /v1/spaces?reused=true` lists the spaces whose tenant is not 0. Addresses name tenants only once the cluster is [finalized](../docs/upgrades.md#version-6).
+
+**Tokens and rights: errors**
+
+A poster sees whatever else a handler throws, and every user sees a rejection whole. Use `ctx.reject` to tell a user why. A watch goes by its connection's latest token.
+
+**Tokens and rights: signing in your own server**
+
+With `--cluster ID` it prints the key of that one cluster, whose id `tidewell status` shows. The cluster takes both keys, except that after [a whole restore](../docs/backups.md#restoring-a-cluster) new spaces take only this one.
+
+| Claim | |
+|---|---|
+| `iat` | When it was signed. Always give it: a name that was deleted [before 0.4.0](../CHANGELOG.md#steps) needs it, as do new spaces in a cluster that 0.5.0 has restored. |

@@ -78,3 +78,21 @@ A stop takes about 0.5 ms in `/dev/shm`, and 2.5 ms on a disk.
 | `not_deployed` | A program cannot be read or compiled, and the message has its file and line. Or a setting, a user or a right is not valid. |
 | `not_settled` | A chain of sends or triggers has reached its [limit](../docs/limits.md), or `advance` has taken its `timeoutMs` of real time, 30 s by default. The message says what was still at work. If the runner gives up on the test first, `close` throws it. |
 | `engine_ended`, `closed` | The cluster is gone. |
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Testing programs: `testCluster(options)`**
+
+| Option | |
+|---|---|
+| `onRequest(request, { space, now })` | Answers each `ctx.request`, so nothing leaves the machine. `Response.error()` is a network failure. A body that is a stream is [passed on as it comes](../docs/requests.md), and one that fails cuts the answer off. If it throws or is missing, the next `advance` or `close` throws. |
+
+| The cluster | |
+|---|---|
+| `client(space, user, { can, claims })` | A [client](../docs/sdk.md), which by default may `read`, `write`, `post` and `query`. Programs see its `claims` as they would an identity provider's. |
+
+**Testing programs: time**
+
+`advance` stops at each moment when a delayed send, a [tick](../docs/schedules.md) or a request's next attempt is due, also by its `limit`, until all that follows is done. So the time stands still while an answer is open. Work without a delay does not wait for it, and a watch may hear of a change just after it returns.

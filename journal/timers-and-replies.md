@@ -47,3 +47,13 @@ A rejection was never listed, on the grounds that it is an answer. That holds on
 without `replyTo`, of replies and of `onChange` runs are now listed.
 
 With the old rules put back, 7 of 60 seeds report `WrongReply` for a retry, and 43 report `EffectLost` for a rejection.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Programs: replies**
+
+A send or request with `replyTo: "STREAM"` gets exactly one reply on that stream, with the `context` that you gave it. The reply is `{ context, result }` for a send, `{ context, status, headers, body, bodyBase64 }` for a request, or `{ context, error }`. A request's error comes with [`attempts` and `mayHaveArrived`](../docs/requests.md#the-reply).
+
+An error other than a rejection is also listed as a failure. That cannot be retried, so it is for the sender to send again. A [confined](../docs/confinement.md) sender gets only the `code` of a handler's failure. A reply that arrives for a removed program is listed as a failure, even if another has taken its name.

@@ -109,9 +109,9 @@ The note is seven little-endian 64-bit numbers: a `.raftlog` file's number and s
 
 | Entry | Holds |
 |---|---|
-| `LABEL` | The format's version, the node's name, and the cluster's id and [fences](../docs/operations.md#a-lost-majority), which are thus lost only with the data. A start raises an earlier format before it writes anything else, so earlier releases then refuse the folder. |
-| `UNWIPED` | There from the first start after 0.1.0 or 0.2.0 until the log and the state have been [written anew](../docs/operations.md#programs-secrets). |
-| `log/` | The Raft log of all the node's shards, synced before a write is acknowledged. [Its size](state-engine.md#the-logs-size-in-040) is bounded. Its `SYNCED` notes [how far it was synced](../docs/data-folder.md#the-end-of-the-log). |
+| `LABEL` | The format's version, the node's name, and the cluster's id and [fences](../docs/recovery.md#a-lost-majority), which are thus lost only with the data. A start raises an earlier format before it writes anything else, so earlier releases then refuse the folder. |
+| `UNWIPED` | There from the first start after 0.1.0 or 0.2.0 until the log and the state have been [written anew](../docs/secret.md). |
+| `log/` | The Raft log of all the node's shards, synced before a write is acknowledged. [Its size](state-engine.md#the-logs-size-in-040) is bounded. Its `SYNCED` notes [how far it was synced](../docs/data-folder.md#a-damaged-only-copy). |
 | `state/` | The applied state, in RocksDB. It trails the log, which is replayed at a start. Its `BAD_FILES` lists the files in which a read or a compaction has met a bad block. |
 | `map` | The last known map of the cluster, so that the node can start while the control group is down. |
 | `time` | A [time that has surely come](clocks.md#the-rules-in-040), renewed every 10 s. A node starts without it too. |
@@ -129,7 +129,7 @@ The note is seven little-endian 64-bit numbers: a `.raftlog` file's number and s
 | Either, but its map has a group with no other copy | Refuses to start, and changes nothing. Without the file `DAMAGED` it serves what can be read. |
 | `map` is missing or fails its checksum | Fetches the map from another node of its cluster. It founds nothing, whatever its seeds are. |
 | A crash has torn a write that was not yet synced | Cuts it off. Nobody was told of it. |
-| The log [ends before what was synced](../docs/data-folder.md#the-end-of-the-log), or an entry that replaced another is damaged | Cuts nothing off, and treats the folder as corrupt. So a store with an only copy refuses to start. |
+| The log [ends before what was synced](../docs/data-folder.md#a-damaged-only-copy), or an entry that replaced another is damaged | Cuts nothing off, and treats the folder as corrupt. So a store with an only copy refuses to start. |
 | The disk fails a read of the log at a start | Repeats it for 3 s. If it still fails, cuts nothing off, and treats the folder as corrupt. So a store with an only copy refuses to start until the file can be read. |
 | An older part of the log is damaged | Treats the folder as corrupt if a start finds it before the scrub does. Damaged entries count as unreadable. |
 | A block of rows fails its checksum | Treats those rows as unreadable, never as absent. So it does with a block that the disk cannot read. It replaces the copy that a read has failed in, and then [its whole state](../docs/data-folder.md#a-bad-file). |
@@ -137,3 +137,43 @@ The note is seven little-endian 64-bit numbers: a `.raftlog` file's number and s
 
 After a failed sync, Linux keeps data in its cache that the disk lacks. So each start syncs the folder, drops all but the files of rows from that cache, and reads them from the disk.
 Let no other program map those files or lock them in memory, since the kernel then keeps their pages.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**A store's data folder**
+
+| Entry | Holds |
+|---|---|
+| `OWNER` | The node's name once more, in case `LABEL` is lost. |
+| `state/` | The rows, in RocksDB. A start brings them up to date from the log. Its file `SEQUENCE` lets a start tell a damaged manifest from a torn one, before RocksDB deletes anything. |
+| `map`, `time` | The last known map of the cluster and a recent time. A node can start without either. |
+| `IDENTITY` | What tells this folder from a copy of its files, which [`cluster resume`](../docs/recovery.md#a-store-that-stays-away) refuses until the store has been ready. |
+| `DAMAGED` | A note that the node met corruption, and restarted itself to repair it. |
+| `corrupt-N/` | Up to three earlier contents that were found corrupt, each as large as the data was. Remove them once the cluster is fully replicated, and no sooner. |
+| `scrub-links-…/`, `UNWIPED` | Temporary files of [the scrub](../docs/data-folder.md#the-scrub), of [a copy that is being made](../docs/placement.md#copies), and of the one rewrite of a folder from [before 0.3.0](../CHANGELOG.md#030). |
+
+**A store's data folder: when something is wrong**
+
+A file is corrupt if it fails a checksum, lacks what was synced, or cannot be read. A start repeats a failed read for 3 s.
+
+| When | The node |
+|---|---|
+| The folder is from before 0.3.0, and the disk lacks room for its rewrite | The same, and says how much is missing. |
+| The log is corrupt or missing | Moves everything there, and starts empty. If the log was only unreadable, and reads again, it takes back the copies that it has not fetched meanwhile. |
+| Either happens to a shard's only copy, or while the disk cannot read `map` | Refuses to start, and keeps its files. See [the end of the log](../docs/data-folder.md#a-damaged-only-copy). |
+| `LABEL` is corrupt or missing | Writes it anew from `map` and `OWNER`. Without those, it moves everything to `corrupt-N/`. |
+| A read lacks memory, open files or permission | Logs an error and waits. If a compaction lacks them, it stops. |
+
+Let no other program map the folder's files or lock them in memory. After a failed sync, the kernel would go on showing data that the disk lacks.
+
+**A store's data folder: the end of the log**
+
+A store notes in `log/SYNCED` which files its log has, and how far they are synced. A start cuts off a torn write beyond that point, and treats anything missing before it as corruption. A store with a shard's only vote syncs the note before it acknowledges a write, so its commits take two syncs. On other stores it reaches the disk 10 to 100 ms late. If the power fails and those last writes are damaged too, the disk counts as an old one, and catches up.
+
+A store with an only copy refuses to start if its log lacks that note, or a file or a record that it needs. Put the file back, or restore a [backup](../docs/backups.md). Failing that, copy the folder, create an empty file `ACCEPT_LOSS` in the original and start the store. That counts for one start, which moves the files that it cannot replay to `corrupt-N/`. Writes that were only in the log may be lost.
+
+**A store's data folder: the log's size**
+
+The log grows to between 550 and 650 MiB, and then reuses its files. While another copy is being made, or has been [away for under two minutes](../docs/placement.md#copies), it keeps more: up to 3.5 GiB for each minute, at 20,000 events a second. It also keeps what a [continuous backup](../docs/backups.md#continuous-backup) has yet to read. Afterwards it shrinks to 768 MiB or less. A [nearly full](../docs/limits.md#disk) store keeps no log for a backup or for a store that is away, and gives back the files that it would have reused.

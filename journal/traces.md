@@ -56,3 +56,40 @@ So these were measured directly:
 | Exporting all: the exporter's thread | 13 to 14 µs an event, or 2.5%, and 900 B to the collector |
 
 At one instruction a cycle, those 2,590 are under 1 µs, which is about half a percent of an event on a quiet machine at its peak.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Traces and logs**
+
+The same is `GET /v1/spaces/{space}/events/{id}/trace`, `admin.trace(id)` in the [npm package](../docs/sdk.md), and the [console](../docs/console.md)'s Causes view. A chain follows [causes](../docs/usage.md#causes) through sends, timers, triggers, replies and HTTP requests.
+
+| Part of a hop | The time |
+|---|---|
+| `arrival` | From the post, or the sender's commit, until the event was accepted. It grows with overload and elections. A post that took under 50 ms may lack it. |
+
+- A timer is shown as `set` until it has become a send, and also if it was cancelled. A request is `pending` until it gets no further attempt, and each attempt is shown once it has ended.
+- A trace shows up to 1,000 hops. For more, trace a later hop. Beyond ten to one stream, replies that have led to nothing, such as the parts of a streamed answer, are only counted.
+- Times are kept only in the memory of the node that led the space, so they add nothing to the disk. `--trace-memory` is a 32nd of `--memory` by default, and 32 MiB hold the node's last 300,000 posts or so. A restart forgets them.
+- A forgotten hop is shown with its outcome but no times, and what it led to may be missing. The command then says so.
+
+**Traces and logs: export**
+
+| Option | |
+|---|---|
+| `--otlp URL` | The collector, which as a rule listens on port 4318. The node adds `/v1/traces` and `/v1/logs`. |
+| `--otlp-header NAME=VALUE` | A header, such as a key. To keep it out of the list of processes, set `OTEL_EXPORTER_OTLP_HEADERS`. |
+| `--trace-sample SHARE` | The share of chains to export, which is 1 by default. A chain is exported whole or not at all. If its post has a `traceparent`, that header's flag decides. All log lines are exported. |
+
+| Span | Lasts | Has |
+|---|---|---|
+| `post PROGRAM/STREAM` | From an accepted post's arrival at a node until its leader's first answer | `tidewell.event.id` |
+| `run PROGRAM/STREAM` | From the event's acceptance until its commit | The same, `tidewell.wait.queue_ms`, `.load_ms` and `.commit_ms`, `tidewell.cpu_ms`, and a failure's code and message |
+| `request METHOD HOST` | For one attempt | `tidewell.attempt`, `tidewell.wait.queue_ms` and `http.response.status_code` |
+
+A post's `traceparent` puts the chain into the client's trace. The chain's requests pass that header on with the attempt's span in it.
+
+**Only what has committed is exported.** A run that is repeated after a conflict or a failover leaves no span and no line. A node that crashes loses its last half second of them, and so may a leader that is replaced during a commit.
+
+A slow collector delays no commit. Up to half of `--trace-memory` waits for it, for five minutes at most, and the rest is dropped. Alert on `tidewell_otlp_items_total{result="dropped"}` and `tidewell_otlp_missed_notes_total`. The node's log gives the cause.

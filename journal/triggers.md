@@ -91,3 +91,29 @@ cluster that is full speed. Otherwise it gets a few runs each time that the othe
 Only the programs that have the backlog wait. `GET S/queue` shows that, and `tidewell_executor_yielding_spaces` counts such spaces.
 
 Such a backlog alone gets no post refused. Posts to the same program wait behind it, and are refused if that wait stands.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Limits: the events of one commit**
+
+The `onChange` events of a commit or run may take 32 MiB. Each counts its `before`, its `after` and about 200 bytes, so under four triggers a commit can update about 3,700 documents of 1 KB. A larger write fails whole: make it in parts. [Confined programs](../docs/confinement.md#what-programs-still-share) cannot make others' small commits fail.
+
+A derived value whose events would not fit holds the error `limit_exceeded`, until it shrinks or has fewer triggers. If only its old value is too large, the events are listed as failures without `before`, and can be retried.
+
+**Programs: when derived values run**
+
+No read or watch ever shows a derived value out of date. Cheap ones commit with the writes that change them, and others follow. A costly one that is read or followed can hold up the writers of its inputs, so use an [index](../docs/indexes.md) in place of listing a growing prefix.
+
+**Programs: `onChange` on a derived value**
+
+- If that is not enough, or the value was behind already, commits go on without waiting, until at most 2 s after it has caught up.
+- Changes may then share an event. So may those that come close to a handler's write, a deploy, an import or a change of leader. The last change is always told, even if nobody reads the value.
+- Such an event has `merged: true` beside `before` and `after`. Without it, one commit or run took the value from the one to the other. A value that has changed and changed back in between makes no event.
+- A confined program's trigger makes no commit wait its turn. A slow value may reach it [only once the writes pause](../docs/confinement.md#what-programs-still-share).
+- A new derived value's first result does not fire its own program's triggers, unless an input changes before that result is stored. It then comes without `before`.
+
+**Programs: gaps**
+
+Writes wait about 12 s for a followed value whose loads fail or are very slow. Removing a confined program, or changing its rights or limits, waits at most about 8 s for followed values to catch up with such a commit, and less if other writes were waiting already. Those that are still behind then have gaps.

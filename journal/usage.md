@@ -69,3 +69,17 @@ changes nothing, and the runs of a wave that was lost with its leader do not cou
 
 - An attempt that is thrown away, or is ended for reading too much, adds no CPU time.
 - A step of a run that takes under 0.5 ms is timed by the wall clock, so on an overloaded machine `cpuMs` includes some waiting for a core.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Usage, causes and going back: usage**
+
+| Figure | Counts |
+|---|---|
+| `queries`, `failedQueries` | Results of queries, once for all watchers who share one, and errors other than rejections. Those errors also go into the space's log, once in 10 s for each query. |
+
+- Counts are never too high, but they can be too low. A node that crashes or is cut off loses the counts of its last 13 s, and so does one that stops while a space has no leader. Such a fault of a leader can lose those of its last commit.
+- A removed program's usage stays. So does a deleted space's, under its [`tenant`](../docs/spaces.md#tenants) in `GET /v1/usage`.
+- Restoring a cluster brings its usage back. Restoring one space leaves it as it is.

@@ -163,3 +163,30 @@ from its leader, and checks what each has read against what has changed since. S
 | `tidewell_watch_updates_total`, `tidewell_watch_resets_total` | Updates sent, and those among them that held a whole state. |
 | `tidewell_watch_pushes_total`, `tidewell_watch_reads_total` | Commits that leaders pushed here, or batches of queries' results, and reads of a whole selection. |
 | `tidewell_watch_breaks_total` | Gaps in a leader's pushes, and lost leaders. Each makes its selections read again. The same for an executor's pushes, whose queries are then asked for again. |
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Architecture: watches**
+
+A leader pushes each commit once to every node that watches it, and that node serves all its watchers from one rendered state. Pushes are numbered, so after a gap or a change of leader the node reads the state again. For watched queries, the executor remembers what each result read, and runs again only those that a write concerns.
+
+**Live data: many watches in one response**
+
+`POST /v1/watch` takes an array of up to 10,000 `{ id, watch }`, and streams the messages that a WebSocket would. A message with the id 0 has status 200 at the start, and an error when the token expires. For a proxy that buffers, `?once=true` ends it when each watch has had one message. With `&wait=SECONDS` it also ends once a watch's message has been the last for that long, so a slow one holds up no others.
+
+**Live data: WebSocket**
+
+A long message on a slow link looks like silence. With `parts: true`, one over 16 KiB comes as `{ parts: n }` and then n pieces of text to join.
+
+| Close code | Why |
+|---|---|
+| 4429 | The client leaves refusals unread, and its space has no room to keep them. |
+
+**Live data: limits**
+
+| What | Limit |
+|---|---|
+| One space | About 100,000 different ids and prefixes, counted once for each node; then 429 |
+| A client that takes no bytes | Its connection is closed after 30 s |

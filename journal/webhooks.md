@@ -64,3 +64,11 @@ No real provider has been tried.
 A header is left out if its name holds any of `assertion`, `auth`, `cert`, `cookie`, `credential`, `hmac`, `jwt`, `key`, `oidc`, `password`, `secret`, `session`, `signature` or `token`.
 
 Each attempt gets `webhook-id`, `webhook-timestamp` and `webhook-signature`, which any library for Standard Webhooks checks. The id is the `Idempotency-Key` with `:` for each `.`, so it stays the same.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**Webhooks: what the handler gets**
+
+`headers` has names in lower case, without any that holds `assertion`, `auth`, `cert`, `cookie`, `credential`, `hmac`, `jwt`, `key`, `oidc`, `password`, `secret`, `session`, `signature` or `token`. Only those with the id and the time are signed, so do not trust others, such as `x-github-event`.

@@ -88,3 +88,25 @@ promises have nothing left to do. A longer one never fires. To do something late
 | Any other, such as a cache's expiry, or one that the module sets as it loads | It is dropped. |
 
 As in a worker, a timer is a number, so it has no `unref`.
+
+## Details that the manual leaves out
+
+These held at `fccc41ce`, shortly before 0.6.0.
+
+**A program's globals**
+
+It is tested against Node.js, down to the order of `sort`. The two differ in errors' messages and stacks, the `toString` of functions and dates, and the parsing of some dates that are not in ISO's form.
+
+**A program's globals: timers**
+
+The run fails if its result waits for a longer timer, or if a handler leaves one that would write, send, log, throw or keep setting timers. Others, such as a cache's expiry, are dropped. To tell which, they are tried out in the order in which they are due, under a clock that moves. An interval gets a hundred turns, the last a year later. If it still goes on, the run fails if anything that it has left holds `ctx`.
+
+**A program's globals: packages**
+
+- luxon's dates without a year and, in a named zone without an offset, its week dates and local times that come twice;
+- yjs's `new Y.Doc()`, so have the handler store the text beside the update;
+- valibot's `cache` with a `maxAge`.
+
+**A program's globals: limits**
+
+A call to `Intl` or `URL` takes at most 256 KiB of text (half as many characters beyond Latin-1), with 256 combining marks in a row and 4,096 non-ASCII bytes in a host. An HMAC key has about 140 KiB at most, and 1,024 `TextDecoder`s can be streaming at once.
