@@ -25,7 +25,7 @@ pub fn wrong_clock(by: &str) -> [(&str, &str); 3] {
 }
 
 /// Takes effect at the node's next start. Returns its name.
-fn set_clock(cluster: &mut LocalCluster, node: usize, by: &str) -> String {
+pub fn set_clock(cluster: &mut LocalCluster, node: usize, by: &str) -> String {
     let faked = wrong_clock(by).map(|(name, value)| format!("{name}={value}"));
     cluster.nodes[node].command.splice(0..0, ["env".into()].into_iter().chain(faked));
     cluster.nodes[node].name.clone()

@@ -13,7 +13,7 @@ use tidewell_model::backup::{PutBack, RestoreStep};
 use tidewell_model::cluster::Role;
 
 use crate::backups::{PROGRAM, back_up, new_space, run};
-use crate::clocks::wrong_clock;
+use crate::clocks::{set_clock, wrong_clock};
 use crate::failed_restores::in_front_of;
 use crate::put_back::take_step;
 use crate::releases::{project, release, tenant, version};
@@ -562,6 +562,48 @@ fn a_backup_that_begins_while_all_clocks_are_ahead_does_not_keep_their_date() {
 #[test]
 fn a_clock_that_falls_behind_in_the_cluster_and_the_place_changes_no_date() {
     assert_eq!(days_ahead_under(["+0", "-1d"]), [0, 0]);
+}
+
+#[test]
+fn points_that_begin_beside_a_dead_machine_and_a_wrong_clock_get_their_true_dates_later() {
+    let (mut cluster, place) = (LocalCluster::start(options("")).unwrap(), TempDir::new().unwrap());
+    set_clock(&mut cluster, 0, "+30m");
+    let space = Space::once_ready(cluster, "team");
+    let token = space.token(&["--admin", "--expires", "100h"]);
+    let mut cluster = space.into_cluster();
+    cluster.kill_all().unwrap();
+    let third = cluster.nodes.pop().unwrap();
+    cluster.restart_killed().unwrap();
+    let space = Space::once_ready(cluster, "team");
+    eventually("the warning", || space.cluster.logs().contains("clocks disagree").then_some(()));
+    let restored = |space: &Space, at: &str| {
+        stdout(&run(space, &format!("restore --space team --token {token} {at}--from"), place.path()));
+        space.doc("doc")
+    };
+
+    space.put("doc", 1);
+    let mut follower = Follower::start(&space, &place, &["--token", &token]);
+    let count = || files_in(&place.path().join("points")).len();
+    let await_points = |wanted| eventually("points", || (count() >= wanted).then_some(()));
+    await_points(3);
+    let between = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
+    await_points(count() + 3);
+    space.put("doc", 2);
+    await_points(count() + 3);
+    assert_eq!(follower.points(), [Value::Null; 0]);
+    assert_contains(follower.text("err"), "time is unknown");
+    let during = SystemTime::now();
+
+    let mut cluster = space.into_cluster();
+    cluster.nodes.push(third);
+    cluster.restart_killed().unwrap();
+    let space = Space::once_ready(cluster, "team");
+    let first = time_of(&follower.point(0));
+    assert!(humantime::parse_rfc3339(&first).unwrap() < during, "{first}");
+    drop(follower);
+    assert_eq!(restored(&space, ""), 2);
+    assert_eq!(restored(&space, &format!("--at {between} ")), 1);
+    assert_eq!(restored(&space, &format!("--at {first} ")), 1);
 }
 
 #[test]

@@ -11,7 +11,8 @@ use tidewell_model::backup::{Cursor, Cut};
 use super::archive::{Archive, Draft, Manifest, RowFile, Unconfirmed};
 use super::continuous::{Settings, follow, numbers};
 use super::cut::{
-    Reader, check_version, given_up, latest_time, new_id, report_saved, side_by_side, timestamp,
+    Reader, check_version, given_up, is_time_known, latest_time, new_id, report_saved, side_by_side,
+    timestamp,
 };
 use super::{Counts, Unreachable, fetch, post};
 use crate::client::{Client, NoAnswer, is_refusal};
@@ -122,6 +123,10 @@ fn save(client: &Client, archive: &Archive, cut: Cut, renew_every: Duration) -> 
         given_up: given_up(cursors.iter()),
     };
     archive.finish(&manifest, &draft)?;
+    if !is_time_known(doubt) {
+        let earliest = timestamp(doubt.earliest(ended_at))?;
+        eprintln!("The cluster's time is unknown, so this backup may be as old as {earliest}");
+    }
     report_saved(client, cut_at, cursors.into_iter().map(|cursor| (cursor, None)).collect());
     Ok(manifest)
 }

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use tidewell_model::backup::{Cursor, GivenUp, Piece, RowPage};
 use tidewell_model::following::{LogClaim, Saved};
 use tidewell_model::version::Versions;
-use tidewell_model::{Doubt, UnixMs};
+use tidewell_model::{Doubt, Proven, UnixMs};
 use ureq::http::Method;
 
 use super::{fetch, post};
@@ -59,6 +59,11 @@ pub fn new_id() -> u64 {
 pub fn latest_time(ended_at: UnixMs, doubt: Doubt) -> UnixMs {
     let (latest, own) = (doubt.latest(ended_at), Timestamp::now().as_millisecond().cast_unsigned());
     if own.abs_diff(latest) <= Doubt::SLACK { own.max(latest) } else { latest }
+}
+
+/// Whether that time is the cut's, but for the delay of the clocks' answers.
+pub fn is_time_known(doubt: Doubt) -> bool {
+    doubt.proven == Proven::Both && !doubt.is_disputed()
 }
 
 pub fn timestamp(time: UnixMs) -> Result<Timestamp> {

@@ -69,6 +69,12 @@ impl Source {
         };
         if is_continuous {
             let point = point_at(&archive, at)?;
+            if let Some(earliest) = point.earliest {
+                eprintln!(
+                    "This point was taken while clocks disagreed, between {earliest} and {}",
+                    point.taken_at
+                );
+            }
             let (id, taken_at, given_up) = (point.id, point.taken_at.to_string(), point.given_up.clone());
             return Ok(Self { id, taken_at, given_up, archive, rows: Rows::Layers(point.into()), space });
         }

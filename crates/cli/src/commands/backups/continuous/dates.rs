@@ -1,6 +1,6 @@
 //! When a cut was made, and how old points are at least, although clocks may be wrong.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -9,7 +9,7 @@ use tidewell_model::{Doubt, UnixMs};
 
 use super::points::{self, Point};
 use crate::commands::backups::archive::{Archive, Damaged};
-use crate::commands::backups::cut::latest_time;
+use crate::commands::backups::cut::{is_time_known, latest_time};
 
 /// Carries the cluster's time through a doubt.
 #[derive(Default)]
@@ -18,16 +18,51 @@ pub struct Clock {
 }
 
 impl Clock {
-    pub fn time_of_cut(&mut self, cut_at: Instant, ended_at: UnixMs, doubt: Doubt) -> UnixMs {
+    /// `None` if clocks disagree, and have done so since the command began.
+    pub fn time_of_cut(&mut self, cut_at: Instant, ended_at: UnixMs, doubt: Doubt) -> Option<UnixMs> {
         let latest = latest_time(ended_at, doubt);
         if !doubt.is_wide() {
             self.last_sure = Some((cut_at, latest));
-            return latest;
+            return Some(latest);
         }
-        self.last_sure.map_or(latest, |(at, time)| {
+        let carried = self.last_sure.map(|(at, time)| {
             (time + (cut_at - at).as_millis() as u64).clamp(doubt.floor(ended_at), doubt.ceiling(ended_at))
-        })
+        });
+        carried.or(is_time_known(doubt).then_some(latest))
     }
+}
+
+/// Dates the undated points that the place ends with, and returns the last one's date.
+///
+/// `known` has the dates of this command's own, by their ids. Of an earlier command's it only shows that they came before.
+pub fn date_last_points(
+    archive: &Archive,
+    last: u64,
+    now: Timestamp,
+    known: &BTreeMap<u64, Timestamp>,
+) -> Result<Timestamp> {
+    let (mut undated, mut date) = (Vec::new(), Timestamp::MIN);
+    for number in points::numbers(archive)?.into_iter().rev().filter(|&number| number <= last) {
+        match Point::read(archive, number) {
+            Err(error) if error.is::<Damaged>() => {}
+            Ok(Point { taken_at, earliest: None, .. }) => {
+                date = taken_at;
+                break;
+            }
+            point => undated.push(point?),
+        }
+    }
+    let began = known.values().copied().fold(now, Timestamp::min);
+    // In order, so that the times rise at each step.
+    for point in undated.into_iter().rev() {
+        let (taken_at, earliest) = match known.get(&point.id) {
+            Some(&known) => (known, None),
+            None => (point.taken_at.min(began - Duration::from_millis(last - point.number)), point.earliest),
+        };
+        date = taken_at.max(date + Duration::from_millis(1));
+        Point { taken_at: date, earliest, based_at: point.based_at.min(date), ..point }.replace(archive)?;
+    }
+    Ok(date)
 }
 
 /// Tells which points are older than `keep` without a wall clock, which may have leapt.
@@ -98,16 +133,16 @@ mod tests {
     const MONTH: u64 = 30 * 86_400_000;
 
     #[test]
-    fn in_a_doubt_the_time_goes_on_from_the_last_that_was_sure_or_else_is_the_latest() {
+    fn in_a_doubt_the_time_goes_on_from_the_last_that_was_sure_or_else_is_unknown() {
         let (start, time) = (Instant::now(), 12 * MONTH);
         let [ahead, behind] =
             [Doubt { earlier: MONTH, ..Doubt::NONE }, Doubt { later: MONTH, ..Doubt::NONE }];
         for (reading, doubt) in [(time + MONTH, ahead), (time - MONTH, behind), (time, ahead), (time, behind)]
         {
             let mut clock = Clock::default();
-            assert_eq!(clock.time_of_cut(start, reading, doubt), reading + doubt.later);
+            assert_eq!(clock.time_of_cut(start, reading, doubt), None);
             clock.time_of_cut(start, time - 20_000, Doubt::NONE);
-            assert_eq!(clock.time_of_cut(start + Duration::from_secs(20), reading, doubt), time);
+            assert_eq!(clock.time_of_cut(start + Duration::from_secs(20), reading, doubt), Some(time));
         }
     }
 
@@ -118,8 +153,17 @@ mod tests {
         let archive = Archive::create(folder.path().to_str().unwrap()).unwrap();
         for (number, &(dated, stored)) in (1..).zip(points) {
             let (taken_at, (layers, merging, shards, given_up)) = (time(dated), Default::default());
-            let point =
-                Point { number, id: 0, taken_at, layers, based_at: taken_at, merging, shards, given_up };
+            let point = Point {
+                number,
+                id: 0,
+                taken_at,
+                earliest: None,
+                layers,
+                based_at: taken_at,
+                merging,
+                shards,
+                given_up,
+            };
             point.write(&archive).unwrap();
             let file = std::fs::File::open(folder.path().join(points::name_of(number))).unwrap();
             file.set_modified(std::time::UNIX_EPOCH + time(stored).as_duration().unsigned_abs()).unwrap();
@@ -148,6 +192,26 @@ mod tests {
             assert_eq!(dates_at(12, &points), [0, 20, 40, 60], "{place_ahead}");
         }
         assert_eq!(dates_at(12, &[(0, 70), (20, 70), (40, 70)]), [0, 20, 40], "they have been copied");
+    }
+
+    #[test]
+    fn a_restore_to_a_moment_guesses_nothing_about_undated_points_and_only_their_own_command_dates_them() {
+        let (folder, time) =
+            (tempfile::tempdir().unwrap(), |at| Timestamp::from_second(1_000_000 + at).unwrap());
+        let archive = Archive::create(folder.path().to_str().unwrap()).unwrap();
+        for (number, (latest, earliest)) in (1..).zip([(0, None), (3_620, Some(20)), (3_660, Some(60))]) {
+            let (taken_at, earliest) = (time(latest), earliest.map(time));
+            let (id, based_at, (layers, merging, shards, given_up)) = (number, time(0), Default::default());
+            let point = Point { number, id, taken_at, earliest, layers, based_at, merging, shards, given_up };
+            point.write(&archive).unwrap();
+        }
+        let found = |at: Option<i64>| points::point_at(&archive, at.map(time)).ok().map(|it| it.number);
+        assert_eq!(found(None), Some(3));
+        let at_each = |times: [i64; 5]| times.map(|at| found(Some(at)));
+        assert_eq!(at_each([0, 19, 30, 3_620, 3_630]), [Some(1), Some(1), None, Some(2), None]);
+
+        assert_eq!(date_last_points(&archive, 3, time(80), &[(3, time(60))].into()).unwrap(), time(60));
+        assert_eq!(at_each([19, 30, 60, 70, 3_620]), [Some(1), None, Some(3), Some(3), Some(3)]);
     }
 
     #[test]

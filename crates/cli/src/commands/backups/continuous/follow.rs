@@ -13,7 +13,7 @@ use tidewell_model::following::{FollowerId, LogClaim, MarkedCut, MarkedShard};
 use ureq::http::Method;
 
 use super::capture::capture;
-use super::dates::{Ages, Clock, take_back_leap};
+use super::dates::{Ages, Clock, date_last_points, take_back_leap};
 use super::layers::{self, Layer};
 use super::leftovers::Notes;
 use super::points::{self, Point, Shard};
@@ -22,7 +22,7 @@ use crate::client::cluster::Cluster;
 use crate::client::{Client, Request, is_refusal};
 use crate::commands::backups::archive::{Archive, CONTINUOUS_FORMAT, Continuous, Damaged, MANIFEST};
 use crate::commands::backups::cut::{
-    OtherVersion, check_can_follow, given_up, new_id, report_saved, timestamp,
+    OtherVersion, check_can_follow, given_up, latest_time, new_id, report_saved, timestamp,
 };
 use crate::commands::backups::{fetch, post};
 use crate::commands::connection::Connection;
@@ -73,13 +73,45 @@ struct Follower<'a> {
     last: (u64, Timestamp),
     /// That time is after the cluster's, and was not found to be wrong.
     stays_ahead: bool,
-    /// That point, unless it cannot be built on.
+    /// The last point's date is unknown.
+    ends_undated: bool,
+    /// This command's own that are so. They are printed once they have their dates.
+    undated: Vec<Taken>,
+    /// The last point, unless it cannot be built on.
     base: Option<Point>,
     /// The last cut has not become a point.
     has_failed: bool,
     upkeep: Option<Upkeep>,
     checks_at: Instant,
     verifies_at: Instant,
+}
+
+/// What the command prints of a point.
+struct Taken {
+    number: u64,
+    id: u64,
+    cut_at: Instant,
+    bytes: u64,
+    shards: usize,
+    /// The shards that were read whole.
+    whole: usize,
+}
+
+impl Taken {
+    fn print(&self, taken_at: Timestamp, as_json: bool) -> Result<()> {
+        let &Self { bytes, shards, whole, .. } = self;
+        output::line(match (as_json, whole) {
+            (true, _) => {
+                json!({ "takenAt": taken_at, "bytes": bytes, "shards": shards, "wholeShards": whole })
+                    .to_string()
+            }
+            (false, 0) => format!("Backed up as of {taken_at}, with {} of changes", ByteSize(bytes)),
+            (false, _) => format!(
+                "Backed up as of {taken_at}, with {whole} of {shards} shards whole, in {}",
+                ByteSize(bytes)
+            ),
+        })
+    }
 }
 
 struct Upkeep {
@@ -143,6 +175,8 @@ impl<'a> Follower<'a> {
             id: u64::from_le_bytes(
                 *blake3::hash(place.as_bytes()).as_bytes().first_chunk().expect("it has 32"),
             ),
+            ends_undated: sound.as_ref().is_some_and(|it| it.earliest.is_some()),
+            undated: Vec::new(),
             last: (number, sound.map_or(Timestamp::MIN, |it| it.taken_at)),
             owner: None,
             clock: Clock::default(),
@@ -202,21 +236,21 @@ impl<'a> Follower<'a> {
             (cursor.clone(), Some(claim))
         });
         report_saved(&client, cut_at, claimed.collect());
-        let (taken_at, shards) = (point.taken_at, shards.len());
-        self.last = (point.number, taken_at);
+        let Point { number, id, taken_at, earliest, .. } = point;
+        let taken = Taken { number, id, cut_at, bytes, shards: shards.len(), whole };
+        (self.last, self.ends_undated) = ((number, taken_at), earliest.is_some());
         self.has_failed = false;
         self.base = Some(point);
-        output::line(match (self.connection.json, whole) {
-            (true, _) => {
-                json!({ "takenAt": taken_at, "bytes": bytes, "shards": shards, "wholeShards": whole })
-                    .to_string()
-            }
-            (false, 0) => format!("Backed up as of {taken_at}, with {} of changes", ByteSize(bytes)),
-            (false, _) => format!(
-                "Backed up as of {taken_at}, with {whole} of {shards} shards whole, in {}",
-                ByteSize(bytes)
-            ),
-        })
+        if !self.ends_undated {
+            return taken.print(taken_at, self.connection.json);
+        }
+        if self.undated.is_empty() {
+            eprintln!(
+                "The cluster's time is unknown. Points are taken, and are dated and printed once it is known"
+            );
+        }
+        self.undated.push(taken);
+        Ok(())
     }
 
     /// Writes its layer. Returns it with the bytes of that, and the number of shards that were read whole.
@@ -227,7 +261,9 @@ impl<'a> Follower<'a> {
         cut_at: Instant,
     ) -> Result<(Point, u64, usize)> {
         let (number, shards) = (self.last.0 + 1, &cut.shards);
-        let now = timestamp(self.clock.time_of_cut(cut_at, cut.ended_at, cut.doubt))?;
+        let known = self.clock.time_of_cut(cut_at, cut.ended_at, cut.doubt);
+        let now = timestamp(known.unwrap_or_else(|| latest_time(cut.ended_at, cut.doubt)))?;
+        let earliest = known.is_none().then(|| timestamp(cut.doubt.floor(cut.ended_at))).transpose()?;
         let Settings { every, renew_every, .. } = self.settings;
         let is_late = now.duration_since(self.last.1).unsigned_abs() > every + every / 4;
         let hurries_at = Instant::now() + if is_late { Duration::ZERO } else { every / 4 };
@@ -239,7 +275,10 @@ impl<'a> Follower<'a> {
             self.claim_place(client, !index.is_whole())?;
             let is_empty = index.runs.is_empty() && index.whole.is_empty();
             let layer = (!is_empty).then(|| index.save(&draft, name)).transpose()?;
-            Ok((index, layer, self.next_date(now, cut.doubt)?))
+            if known.is_some() {
+                self.correct_dates(cut_at, now, cut.doubt)?;
+            }
+            Ok((index, layer, now.max(self.last.1) + Duration::from_millis(1)))
         })?;
         let (mut layers, based_at) = base
             .filter(|_| !index.is_whole())
@@ -256,6 +295,7 @@ impl<'a> Follower<'a> {
             number,
             id: new_id(),
             taken_at,
+            earliest,
             layers,
             based_at,
             merging: self.upkeep.as_ref().and_then(|it| Some(it.merge.as_ref()?.1.clone())),
@@ -266,7 +306,15 @@ impl<'a> Follower<'a> {
     }
 
     /// Times rise with the numbers, so one that was far ahead would be passed on to all later points.
-    fn next_date(&mut self, now: Timestamp, doubt: Doubt) -> Result<Timestamp> {
+    fn correct_dates(&mut self, cut_at: Instant, now: Timestamp, doubt: Doubt) -> Result<()> {
+        if self.ends_undated {
+            let known = self
+                .undated
+                .iter()
+                .map(|it| (it.id, now - Duration::from_millis((cut_at - it.cut_at).as_millis() as u64)));
+            self.last.1 = date_last_points(&self.archive, self.last.0, now, &known.collect())?;
+            self.ends_undated = false;
+        }
         let is_ahead = !doubt.is_wide() && self.last.1 > now + Duration::from_millis(Doubt::TOLERANCE);
         if is_ahead
             && !self.stays_ahead
@@ -275,7 +323,12 @@ impl<'a> Follower<'a> {
             self.last.1 = now;
         }
         self.stays_ahead = is_ahead && self.last.1 > now;
-        Ok(now.max(self.last.1) + Duration::from_millis(1))
+        for taken in std::mem::take(&mut self.undated) {
+            if let Ok(point) = Point::read(&self.archive, taken.number) {
+                taken.print(point.taken_at, self.connection.json)?;
+            }
+        }
+        Ok(())
     }
 
     /// After a disaster, the empty cluster that answers at the old address must not become the latest point. Nor

@@ -22,6 +22,9 @@ pub struct Point {
     pub id: u64,
     /// It has nothing that happened later. It rises with the number.
     pub taken_at: Timestamp,
+    /// Only while its date is unknown. `taken_at` is then the latest that was possible, and this the earliest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub earliest: Option<Timestamp>,
     /// Oldest first. The first has all rows.
     pub(super) layers: Vec<Layer>,
     /// The state that the first of them has.
@@ -98,9 +101,9 @@ fn first_sound(archive: &Archive, numbers: &[u64]) -> Result<Option<Point>> {
     points.find(|point| !point.as_ref().is_err_and(anyhow::Error::is::<Damaged>)).transpose()
 }
 
-/// The latest point, or the last that is not after a time. It never gives an earlier one in place of one that is lost.
-pub fn point_at(archive: &Archive, time: Option<Timestamp>) -> Result<Point> {
-    let (numbers, time) = (numbers(archive)?, time.unwrap_or(Timestamp::MAX));
+/// The latest point, or the last that is not after a time. It never gives another in place of one that is lost or undated.
+pub fn point_at(archive: &Archive, wanted: Option<Timestamp>) -> Result<Point> {
+    let (numbers, time) = (numbers(archive)?, wanted.unwrap_or(Timestamp::MAX));
     let (&first, &last) = numbers.first().zip(numbers.last()).with_context(|| {
         format!("{} is empty, so this backup has yet to finish its first point", archive.path(FOLDER))
     })?;
@@ -108,13 +111,19 @@ pub fn point_at(archive: &Archive, time: Option<Timestamp>) -> Result<Point> {
         let earliest = Point::read(archive, first)?.taken_at;
         bail!("the backup has no point at or before {time}; its earliest is {earliest}");
     };
-    if point.number < last && point.taken_at < time {
-        Point::read(archive, point.number + 1).with_context(|| {
-            format!(
-                "the point that is wanted may be lost; `--at {}` restores the one before it",
-                point.taken_at
-            )
-        })?;
+    if wanted.is_none() && point.number == last || point.taken_at == time {
+        return Ok(point);
     }
+    let may_be_lost = || {
+        format!("the point that is wanted may be lost; `--at {}` restores the one before it", point.taken_at)
+    };
+    let next = (point.number < last).then(|| Point::read(archive, point.number + 1));
+    let next = next.transpose().with_context(may_be_lost)?;
+    ensure!(
+        point.earliest.is_none() && next.and_then(|it| it.earliest).is_none_or(|earliest| earliest > time),
+        "the points around {time} were taken while clocks disagreed, so their times are unknown; \
+         `--at {}` restores the last that no clock put later",
+        point.taken_at
+    );
     Ok(point)
 }
