@@ -575,32 +575,47 @@ fn so_does_one_that_wanted_its_old_state_back() {
     assert_eq!(disk.engine.get(Table::Data, keys[1]), Ok(Some("value".into())));
 }
 
+/// Group 2 has got its log back, at a start that could not read its rows. Returns the file that was garbled, as it was.
+fn with_rows_left_aside(keys: [&[u8]; 2]) -> (TempDir, PathBuf, Vec<u8>) {
+    let folder = folder_after_a_split(keys);
+    let (path, current) = (folder.path(), folder.path().join("corrupt-1/state/CURRENT"));
+    apply_the_log(path);
+    let disk = lose_the_log_and_fetch(path, &[1]);
+    assert!(asks_for_a_start(disk));
+    let sound = fs::read(&current).unwrap();
+    fs::write(&current, "garbled").unwrap();
+    let disk = Disk::open_or_reset(&lock(path), 64 << 20).unwrap();
+    assert!(disk.log.groups().unwrap().iter().any(|it| it.group == 2 && it.last_index.is_some()));
+    assert_eq!(disk.engine.get(Table::Data, keys[1]), Ok(None));
+    assert!(!asks_for_a_start(disk));
+    (folder, current, sound)
+}
+
+fn asks_for_a_start(disk: Disk) -> bool {
+    let mut rechecker = Rechecker::of(&disk);
+    (0..20).any(|_| rechecker.look(&[]).is_err())
+}
+
 /// If that befalls all copies of a shard, none has rows for the others to fetch.
 #[test]
-fn known_issue_rows_stay_aside_if_they_read_again_later_than_their_log() {
+fn rows_that_read_again_later_than_their_log_come_back_too() {
     let keys: [&[u8]; 2] = [&[0x11; 9], &[0xee; 9]];
-    for are_late in [false, true] {
-        let folder = folder_after_a_split(keys);
-        let (path, current) = (folder.path(), folder.path().join("corrupt-1/state/CURRENT"));
-        apply_the_log(path);
-        let disk = lose_the_log_and_fetch(path, &[1]);
-        let mut rechecker = Rechecker::of(&disk);
-        assert!((0..100).any(|_| rechecker.look(&[]).is_err()));
-        drop((disk, rechecker));
-        let sound = fs::read(&current).unwrap();
-        if are_late {
-            fs::write(&current, "garbled").unwrap();
-        }
-        drop(Disk::open_or_reset(&lock(path), 64 << 20).unwrap());
-        if are_late {
-            fs::write(&current, sound).unwrap();
-        }
-        let disk = Disk::open_or_reset(&lock(path), 64 << 20).unwrap();
-        let mut rechecker = Rechecker::of(&disk);
-        assert!((0..100).all(|_| rechecker.look(&[]).is_ok()));
-        assert!(disk.log.groups().unwrap().iter().any(|it| it.group == 2 && it.last_index.is_some()));
-        assert_eq!(disk.engine.get(Table::Data, keys[1]).unwrap().is_none(), are_late);
-    }
+    let (folder, current, sound) = with_rows_left_aside(keys);
+    let start = || Disk::open_or_reset(&lock(folder.path()), 64 << 20).unwrap();
+    fs::write(current, sound).unwrap();
+    assert!(asks_for_a_start(start()));
+    let disk = start();
+    assert_eq!(keys.map(|key| disk.engine.get(Table::Data, key).unwrap()), [None, Some("value".into())]);
+    assert!(!asks_for_a_start(disk));
+}
+
+#[test]
+fn such_rows_stay_aside_if_their_copy_has_lost_its_log_since() {
+    let (folder, current, sound) = with_rows_left_aside([&[0x11; 9], &[0xee; 9]]);
+    fs::write(current, sound).unwrap();
+    fs::write(folder.path().join("DAMAGED"), "log: a wrong checksum").unwrap();
+    let disk = Disk::open_or_reset(&lock(folder.path()), 64 << 20).unwrap();
+    assert!(disk.engine.get(Table::Data, &[0xee; 9]) == Ok(None) && !asks_for_a_start(disk));
 }
 
 #[test]

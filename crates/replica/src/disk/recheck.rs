@@ -63,11 +63,6 @@ impl Rechecker {
     }
 
     fn look_for_log(&mut self, copies: &[GroupStatus]) -> Result<(), WriteError> {
-        // After that start each copy waits for all its voters, and an only copy would refuse it.
-        let is_in_the_way = |copy: &GroupStatus| {
-            let is_fetching = !copy.has_state && copy.sound_sources >= 2;
-            is_fetching || copy.others == Others::Away || copy.voters.len() == 1
-        };
         let may_take_copies = || {
             self.chances = if copies.iter().any(is_in_the_way) { 1 } else { self.chances + 1 };
             self.chances.is_multiple_of(LOOKS_PER_OLD_LOG)
@@ -84,13 +79,22 @@ impl Rechecker {
 
     /// Takes back a state that was set aside, if it is sound after all and no other store has a copy's rows.
     fn look_for_rows(&mut self, copies: &[GroupStatus]) -> Result<(), WriteError> {
-        let lacks_a_source = copies.iter().any(|copy| !copy.has_state && copy.sound_sources == 0)
-            || has_unlisted_copy(&self.log, copies);
+        let finds_no_rows = |copy: &GroupStatus| !copy.has_state && copy.sound_sources == 0;
+        let lacks_a_source = copies.iter().any(finds_no_rows) || has_unlisted_copy(&self.log, copies);
+        let folder = &self.rocks.folder;
+        if !lacks_a_source && !copies.is_empty() && copies.iter().all(|copy| copy.has_state) {
+            super::unread_log::forget_rows(folder).ok();
+        }
         self.looks_without_a_source = if lacks_a_source { self.looks_without_a_source + 1 } else { 0 };
         if self.looks_without_a_source < LOOKS_WITHOUT_A_SOURCE {
             return Ok(());
         }
-        let folder = &self.rocks.folder;
+        if u64::from(self.looks_without_a_source).is_multiple_of(LOOKS_PER_OLD_LOG)
+            && !copies.iter().any(is_in_the_way)
+        {
+            let is_needed = |group| copies.iter().find(|it| it.group == group).is_none_or(finds_no_rows);
+            super::unread_log::look_for_rows((&self.log, &self.rocks), is_needed, &pace)?;
+        }
         // Only the oldest had all rows. A lasting error has each start set an empty one aside.
         match folder.given_up().unwrap_or_default().first().filter(|state| rocks::is_sound(state)) {
             Some(state) if folder.want_back(state).is_ok() => {
@@ -99,6 +103,12 @@ impl Rechecker {
             _ => Ok(()),
         }
     }
+}
+
+/// Of a start that takes copies back. After that each copy waits for all its voters, and an only copy would refuse it.
+fn is_in_the_way(copy: &GroupStatus) -> bool {
+    let is_fetching = !copy.has_state && copy.sound_sources >= 2;
+    is_fetching || copy.others == Others::Away || copy.voters.len() == 1
 }
 
 /// A copy that has only its log left goes dormant if nobody tells it of its group.

@@ -11,6 +11,7 @@ use tidewell_model::ShardId;
 
 use super::folder::{Damage, LOG, STATE};
 use super::log::FAILED_READ;
+use super::rocks::Rocks;
 use super::{DataFolder, DiskLog, OpenError, page_cache, unread_copies};
 use crate::group_log::LogState;
 use crate::layout::decode_stored;
@@ -21,6 +22,8 @@ use crate::{Log, StoredGroup, WriteError};
 const UNREAD: &str = "UNREAD";
 /// Beside it too, once the store has fetched something, or is about to begin a shard again.
 const OVERTAKEN: &str = "OVERTAKEN";
+/// In place of `UNREAD` once single copies have been taken back, until all have their rows.
+const ROWS_LEFT: &str = "ROWS-LEFT";
 const READS_AGAIN: &str = "the one that was set aside can be read again";
 
 /// `cause` is why the data is now in `aside`.
@@ -70,6 +73,31 @@ pub(super) fn look(
     Err(WriteError(format!("log: {READS_AGAIN}")))
 }
 
+/// The same for rows that did not come back with their log. `is_needed` says which copies find none on other stores.
+pub(super) fn look_for_rows(
+    (log, rocks): (&DiskLog, &Rocks),
+    is_needed: impl Fn(ShardId) -> bool,
+    pace: &impl Fn(u64),
+) -> Result<(), WriteError> {
+    let folder = &rocks.folder;
+    let has_them = |aside: &PathBuf| {
+        unread_copies::has_needed_rows((log, rocks), aside, &is_needed, pace).unwrap_or(false)
+    };
+    // A start takes a log back first.
+    if folder.asides_with(UNREAD).is_ok_and(|it| it.is_empty())
+        && folder.asides_with(ROWS_LEFT).is_ok_and(|it| it.iter().any(has_them))
+    {
+        folder.note_damage(Damage::InLog, READS_AGAIN);
+        return Err(WriteError("state: rows that were set aside can be read again, and are needed".into()));
+    }
+    Ok(())
+}
+
+/// For a store whose copies all have their rows.
+pub(super) fn forget_rows(folder: &DataFolder) -> io::Result<()> {
+    folder.asides_with(ROWS_LEFT)?.iter().try_for_each(|aside| fs::remove_file(aside.join(ROWS_LEFT)))
+}
+
 /// For a start. The note goes last, so a start after a crash goes on with the move.
 pub(super) fn move_back_if_wanted(folder: &Arc<DataFolder>, memory_bytes: usize) -> Result<(), OpenError> {
     if !folder.has_note(READS_AGAIN) {
@@ -95,11 +123,17 @@ pub(super) fn move_back_if_wanted(folder: &Arc<DataFolder>, memory_bytes: usize)
     } else if let Some(aside) = marked.first() {
         mark(aside, OVERTAKEN)?;
         match unread_copies::take_back(folder, aside, memory_bytes) {
-            Ok(()) => unmark(&marked)?,
+            Ok(()) => mark(aside, ROWS_LEFT).and_then(|()| unmark(&marked))?,
             Err(OpenError::Corrupt(error)) => {
                 tracing::error!(error, "cannot take back the copies that were set aside")
             }
             Err(error) => return Err(error),
+        }
+    } else {
+        for aside in folder.asides_with(ROWS_LEFT)? {
+            if let Err(error) = unread_copies::take_back_rows(folder, &aside, memory_bytes) {
+                tracing::error!(%error, "cannot take back the rows that were set aside");
+            }
         }
     }
     Ok(folder.remove_note()?)
