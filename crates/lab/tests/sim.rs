@@ -440,6 +440,11 @@ fn known_issue_a_restored_shard_waits_if_its_newest_copy_is_lost_while_the_oldes
 }
 
 #[test]
+fn no_new_leader_takes_a_write_while_a_disk_is_nearly_full() {
+    run_all(0..3, tidewell_lab::sim::run_new_leaders_on_a_nearly_full_disk);
+}
+
+#[test]
 fn splits_that_only_the_map_remembers_are_made_again_at_the_operators_word() {
     run_all(0..10, run_lost_splits);
 }

@@ -21,6 +21,7 @@ mod lost_majority;
 mod machine;
 mod mender;
 mod missed_splits;
+mod nearly_full;
 mod ready;
 mod releases;
 mod requests;
@@ -67,6 +68,7 @@ pub use self::lost_majority::{
 };
 pub use self::mender::run_mender;
 pub use self::missed_splits::{run_return_after_missed_splits, run_return_of_a_named_store};
+pub use self::nearly_full::run_new_leaders_on_a_nearly_full_disk;
 pub use self::ready::run_readiness;
 pub use self::releases::run_releases;
 pub use self::requests::run_requests;

@@ -93,7 +93,7 @@ pub enum Message {
     /// From a lease holder to a gateway that has subscribed to queries.
     Results(Box<Results>),
 
-    /// From a store to the leaders of its shards, again and again while its disk is nearly full.
+    /// From a store to all copies of its shards, again and again while its disk is nearly full.
     NearlyFull,
     Succession(Box<SuccessionMessage>),
 
@@ -116,7 +116,7 @@ pub enum Message {
         id: CallId,
         ask: Box<crate::change_feed::Ask>,
     },
-    /// As `NearlyFull`, but well before that, and only while the cluster has a change feed.
+    /// To their leaders, well before `NearlyFull`, and only while the cluster has a change feed.
     ShortOfRoom,
     /// From version 6. To the lane that leads `hash`, which counts its spaces under the prefix by their releases.
     Tally {

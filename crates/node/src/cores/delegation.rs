@@ -71,8 +71,8 @@ pub enum Item {
     Route(Route),
     /// Whether the shard should take no new work, for the sake of its disks or a new copy.
     Congested(Session, bool),
-    /// The disk of one of the shard's copies is nearly full.
-    NearlyFull(Session),
+    /// That store's disk is nearly full.
+    NearlyFull(NodeId),
     /// What one space may store from now on.
     SpaceBytes(u64),
     Applied {

@@ -71,6 +71,8 @@ pub struct Leaders<S> {
     /// By their first hashes.
     led: BTreeMap<SpaceHash, LedShard>,
     unopened: Vec<Unopened>,
+    /// When each store last warned of its disk.
+    nearly_full_at: BTreeMap<NodeId, Millis>,
     lobby: Lobby,
     /// Oldest first, each with when its session ended.
     heirlooms: VecDeque<(Millis, Heirloom)>,
@@ -116,6 +118,7 @@ impl<S: View> Leaders<S> {
             },
             led: BTreeMap::new(),
             unopened: Vec::new(),
+            nearly_full_at: BTreeMap::new(),
             lobby: Lobby::default(),
             heirlooms: VecDeque::new(),
             courier: Courier::new(boot, &shard),
@@ -221,9 +224,11 @@ impl<S: View> Leaders<S> {
                     self.config.space_bytes = bytes;
                     self.led.values_mut().for_each(|led| led.rules.set_space_bytes(bytes));
                 }
-                Item::NearlyFull(session) => {
+                Item::NearlyFull(store) => {
                     let now = self.around.now.mono;
-                    self.of(session).into_iter().for_each(|led| led.rules.on_nearly_full_disk(now));
+                    self.nearly_full_at.insert(store, now);
+                    let concerned = self.led.values_mut().filter(|led| led.route.replicas.contains(&store));
+                    concerned.for_each(|led| led.rules.on_nearly_full_disk(now));
                 }
                 Item::Applied { session, layer, .. } => {
                     self.of(session).into_iter().for_each(|led| led.on_applied(layer));
@@ -258,6 +263,8 @@ impl<S: View> Leaders<S> {
         match Shard::open(self.config, session.leadership, &age_clock, route.range, applied, self.around.now)
         {
             Ok(mut rules) => {
+                let warned_at = route.replicas.iter().filter_map(|it| self.nearly_full_at.get(it)).max();
+                warned_at.into_iter().for_each(|&at| rules.on_nearly_full_disk(at));
                 let held = self.heirlooms.iter_mut().flat_map(|(_, it)| rules.inherit(it)).collect();
                 self.around.admission.on_new_shard(route.range);
                 let mut led = LedShard::new(session, rules, route);

@@ -226,11 +226,7 @@ impl<E: Engine> StoreHost<E> {
             // Until the map has come, this node may be the double of a running one.
             Message::Replica(_) if !self.steering.has_map() => {}
             Message::Replica(bytes) => self.replicas.receive(from, bytes),
-            Message::NearlyFull => {
-                for shard in self.delegated.values().filter(|shard| shard.route.replicas.contains(&from)) {
-                    tell_all(&mut self.news, || Item::NearlyFull(shard.session));
-                }
-            }
+            Message::NearlyFull => tell_all(&mut self.news, || Item::NearlyFull(from)),
             Message::ShortOfRoom => self.change_logs.on_short_of_room(from, now),
             Message::Changes { id, ask } => match self.replicas.leader_of(ask.track.hash()) {
                 Some(mut leader) => leader.hold(
@@ -257,15 +253,20 @@ impl<E: Engine> StoreHost<E> {
         self.room = room;
         self.replicas.set_nearly_full(room == Some(0));
         let is_short = room.is_some_and(|room| self.change_logs.is_short_of_room(room, self.disk_bytes));
-        let warnings =
-            [(room == Some(0)).then_some(Message::NearlyFull), is_short.then_some(Message::ShortOfRoom)];
-        if warnings == [None, None] {
+        if room != Some(0) && !is_short {
             return;
         }
         let shards = self.replicas.status().into_iter().filter(|group| group.group != CONTROL_GROUP);
-        let leaders = BTreeSet::from_iter(shards.filter_map(|group| group.route?.leader));
-        for warning in warnings.into_iter().flatten() {
-            self.work.messages.extend(leaders.iter().map(|&leader| (leader, warning.clone())));
+        let routes = Vec::from_iter(shards.filter_map(|group| group.route));
+        if room == Some(0) {
+            // Any of them may lead next.
+            let copies = routes.iter().flat_map(|route| route.replicas.iter().copied());
+            let stores = BTreeSet::from_iter(copies.chain([self.node]));
+            self.work.messages.extend(stores.into_iter().map(|store| (store, Message::NearlyFull)));
+        }
+        if is_short {
+            let leaders = BTreeSet::from_iter(routes.iter().filter_map(|route| route.leader));
+            self.work.messages.extend(leaders.into_iter().map(|leader| (leader, Message::ShortOfRoom)));
         }
     }
 

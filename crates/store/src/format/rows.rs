@@ -101,7 +101,7 @@ pub const DELETION_KEYS: Family<[u8; 16], NextTenant, part::Deletion> =
 /// that had come: the space's seq then, or 0 if it was refused.
 pub const EARLY_TOKENS: Family<u64, Seq, part::Life> = Family::new(Data, b'e', "record of a token");
 pub const SIZE: Family<(), Size, part::Quota> = Family::new(Data, b'z', "size of a space");
-/// Only a full space needs it. From version 5.
+/// Only a space that is full, or on a nearly full disk, needs it. From version 5.
 pub const OVERDRAWN: Family<(), Overdrawn, part::Quota> =
     Family::new(Data, b'O', "allowance of a full space");
 /// Only a space that is nearly full has these two. From version 5.

@@ -695,8 +695,7 @@ fn a_confined_program_works_its_backlog_off_but_cannot_turn_it_into_documents() 
 }
 
 #[test]
-#[should_panic(expected = "known issue: it grants a new allowance")]
-fn known_issue_a_new_leader_lets_a_space_grow_on_a_nearly_full_disk() {
+fn a_new_leader_grants_no_new_allowance_on_a_nearly_full_disk_but_room_does() {
     let world = &mut with_confined_triggers();
     let mut keys = 0..;
     let mut answers_kept = |world: &mut World| {
@@ -706,5 +705,13 @@ fn known_issue_a_new_leader_lets_a_space_grow_on_a_nearly_full_disk() {
     };
     assert!((500..2_500).contains(&answers_kept(world)));
     world.change_leader();
-    assert_eq!(answers_kept(world), 0, "known issue: it grants a new allowance");
+    assert_eq!(answers_kept(world), 0);
+    for _ in 0..5 {
+        world.shard.on_nearly_full_disk(world.now.mono);
+        world.pass(1_000);
+    }
+    assert_eq!(answers_kept(world), 0);
+    world.pass(4_000);
+    world.change_leader();
+    assert!((500..2_500).contains(&answers_kept(world)));
 }

@@ -14,7 +14,7 @@ use tidewell_model::{ErrorCode, Millis, limits};
 pub(super) use self::accounts::{Books, Standing};
 pub use self::size::{Count, CountFor};
 use super::Edit;
-use crate::format::rows::{OVERDRAWN, Overdrawn};
+use crate::format::rows::OVERDRAWN;
 use crate::format::{Header, period_of_keys};
 use crate::part;
 use crate::problem::{Problem, Result, absent_if_malformed};
@@ -45,8 +45,8 @@ pub enum Growth {
 /// What a leader remembers of a space that is short of room.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Overdraft {
-    /// From version 5, a full space has this in a row instead.
-    spent: Overdrawn,
+    /// It has asked for its allowance on a nearly full disk. That is renewed when it has room again.
+    has_drawn: bool,
     reopens_from: Millis,
     /// The growth for which confined programs' derived values were stopped.
     pub refused_share: Option<u64>,
@@ -87,10 +87,10 @@ impl Edit<'_, part::Quota> {
         let size = self.owners_size()?;
         let is_far_over = size.counted / 2 > limit;
         let allowance = if is_far_over { LEAST_ALLOWANCE } else { allowance };
-        let is_kept = is_full && matches!(growth, Growth::Answer(_) | Growth::Derived(_));
-        let before = match is_kept {
+        let draws = matches!(growth, Growth::Answer(_) | Growth::Runs(_) | Growth::Derived(_));
+        let before = match draws {
             true => absent_if_malformed(self.get(&OVERDRAWN, &()))?.unwrap_or_default(),
-            false => self.gathered.overdraft.spent,
+            false => Default::default(),
         };
         let mut spent = before;
         let fits = match growth {
@@ -105,9 +105,8 @@ impl Edit<'_, part::Quota> {
             Growth::Derived(bytes) => spend(&mut spent.derived, bytes, allowance),
             Growth::Copies => !is_far_over || self.header.failures() == 0,
         };
-        if !is_kept {
-            self.gathered.overdraft_mut().spent = spent;
-        } else if spent != before {
+        self.gathered.overdraft_mut().has_drawn |= draws && lacks_disk;
+        if spent != before {
             self.put(&OVERDRAWN, &(), &spent);
         }
         Ok((!fits).then_some(lack))
@@ -140,6 +139,13 @@ impl Edit<'_, part::Quota> {
 
     pub fn is_short_of_room(&mut self) -> Result<bool> {
         Ok(self.setting.lacks_disk || self.owners_size()?.counted > self.setting.space_bytes)
+    }
+
+    /// For a space that has room again.
+    pub fn renew_allowance(&mut self) {
+        if !matches!(self.stored.get(&OVERDRAWN, &()), Ok(None)) {
+            self.delete(&OVERDRAWN, &());
+        }
     }
 
     /// Comes after every rule.

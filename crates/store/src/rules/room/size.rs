@@ -10,8 +10,8 @@ use tidewell_model::storage::{Scan, Table};
 
 use super::accounts::{Accounts, Books};
 use crate::format::rows::{
-    ATTEMPTS, CHANGES, DEFERRED_CHANGES, DEFERRED_TRIGGERS, DEFERRED_TURNS, LOGS, OUTBOX, OVERDRAWN,
-    REQUEST_KEYS, REQUESTS, SIZE, Size,
+    ATTEMPTS, CHANGES, DEFERRED_CHANGES, DEFERRED_TRIGGERS, DEFERRED_TURNS, LOGS, OUTBOX, REQUEST_KEYS,
+    REQUESTS, SIZE, Size,
 };
 use crate::format::usage::is_usage;
 use crate::format::{successor, tables_of};
@@ -166,12 +166,12 @@ impl Edit<'_, part::Quota> {
         }
         let size = self.size()?;
         let written = size.written + self.header.unsaved_growth;
-        let had_room = self.owners_size()?.counted <= self.setting.space_bytes;
+        let had_room = !self.is_short_of_room()?;
         let written_before = *count.written.get_or_insert(written);
         if count.tables.is_empty() {
             // Only a count can make it full again.
-            if had_room && !matches!(self.stored.get(&OVERDRAWN, &()), Ok(None)) {
-                self.delete(&OVERDRAWN, &());
+            if had_room {
+                self.renew_allowance();
             }
             count.tables = TABLES
                 .into_iter()

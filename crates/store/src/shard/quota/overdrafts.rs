@@ -41,8 +41,11 @@ impl Shard {
         let Some(&overdraft) = self.quota.overdrafts.by_space.get(space) else { return };
         if self.range.contains(space.space_hash()) {
             let has_room = |edit: &mut Edit<'_>| {
-                Ok(!edit.quota().is_short_of_room()?
-                    && overdraft.refused_share.map_or(Ok(true), |it| edit.quota().has_share_for(it))?)
+                if edit.quota().is_short_of_room()? {
+                    return Ok(false);
+                }
+                edit.quota().renew_allowance();
+                overdraft.refused_share.map_or(Ok(true), |it| edit.quota().has_share_for(it))
             };
             if self.chore(context, space, has_room) != Some(true) {
                 return;
