@@ -13,6 +13,8 @@
 Such a store now starts again and takes back single copies: those of groups in which it has not taken part since, and of which its state has no other record. It forgets nothing that way. Their rows come too, since all three stores of a shard may have been struck.
 That needs room for four times those rows. With less, only the log comes back, and the rows are fetched. The start waits while a voter is silent, because each copy then asks all its voters. If the store loses its next log as well, the first stays aside.
 
-**What is left.** Rows are taken only at the start that takes their log. If none of a shard's stores can read or hold them then, it waits for the operator: `known_issue_rows_stay_aside_…`.
+**Rows that read later than their log** were at first taken only at the start that took the log. If none of a shard's stores could read or hold them then, it waited for the operator.
+The folder now stays marked until all copies have rows. While a copy finds none on other stores, its store looks at the old state now and then, and starts again once that copy's rows read whole and fit. It logs how much free disk they need.
+The look reads just what the start will copy, so a lasting bad block causes no round of restarts. Rows are taken only if the present log is not lost and begins no later than they end, and the copy has no other layout or later state. That is a state which lags its log, as after any crash.
 
-**Tests.** `a_log_that_reads_again_gives_back_…`, `a_log_stays_aside_once_…`, `a_log_that_a_start_could_not_read_comes_back_…`, `no_flipped_bit_makes_a_label_pass_…`, `a_lost_label_is_written_anew_…`.
+**Tests.** `a_log_that_reads_again_gives_back_…`, `a_log_stays_aside_once_…`, `rows_that_read_again_later_…`, `such_rows_stay_aside_…`, `a_log_that_a_start_could_not_read_comes_back_…`, `no_flipped_bit_makes_a_label_pass_…`, `a_lost_label_is_written_anew_…`.

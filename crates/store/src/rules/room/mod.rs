@@ -46,7 +46,7 @@ pub enum Growth {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Overdraft {
     /// It has asked for its allowance on a nearly full disk. That is renewed when it has room again.
-    has_drawn: bool,
+    pub has_drawn: bool,
     reopens_from: Millis,
     /// The growth for which confined programs' derived values were stopped.
     pub refused_share: Option<u64>,

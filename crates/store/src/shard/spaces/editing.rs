@@ -165,6 +165,9 @@ impl Shard {
         if let Some(purpose) = gathered.needs_count {
             self.quota.counts.ask_for(space, purpose, context.now.mono);
         }
+        if gathered.overdraft.has_drawn {
+            self.quota.overdrafts.set(space, self.quota.overdrafts.of(space), context.now.mono);
+        }
         context.out.needs_referees |= gathered.needs_referees;
         if let Some(key) = gathered.first_request {
             self.outbound.on_queued(space, key);
