@@ -31,6 +31,8 @@ export interface Request {
   gives?: string;
   /** It is not sent until then. */
   after?: Promise<unknown>;
+  /** Gets the text of an answer over HTTP so far, for as long as it asks for more. */
+  onStart?: (text: string) => boolean;
 }
 
 export interface Attempt {
@@ -119,7 +121,7 @@ export class Carrier {
   async #fetch(
     method: string,
     target: string,
-    { body, key, traceparent, gives }: Request,
+    { body, key, traceparent, gives, onStart }: Request,
     attempt: Attempt,
     stop: Stop,
   ) {
@@ -139,10 +141,11 @@ export class Carrier {
       stop.listener = (reason) => controller.abort(reason);
       attempt.onSent();
       const response = await send(attempt.url + target, { method, headers, body, signal });
-      let text = "";
+      let [text, listener] = ["", onStart];
       await readText(response, (piece) => {
         stop.throwIfStopped();
         text += piece;
+        if (listener && !listener(text)) listener = undefined;
         renew();
         attempt.onLife();
       });

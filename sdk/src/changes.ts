@@ -56,7 +56,7 @@ export interface ChangesOptions extends CallOptions {
   after?: string | null;
   /** Only this share of the spaces, as in `2/4` for the second of four consumers. */
   part?: `${number}/${number}`;
-  /** A page ends soon after this size. The default and the most is 4 MiB. */
+  /** A page has about this size at most. The default and the most is 8 MiB. */
   bytes?: number;
   /** Waits for new changes, through any outage, until `signal` aborts. Otherwise it ends once it is up to date. */
   follow?: boolean;
@@ -65,6 +65,8 @@ export interface ChangesOptions extends CallOptions {
 }
 
 const WAIT_MS = 10_000;
+const OPENING = /^\{"next":"([^"]+)","more":([tf])/;
+const LONGEST_OPENING = 32 * 1024;
 
 export const feedAt = (name: string): string => `/v1/feeds/${checkedName(name)}`;
 
@@ -76,26 +78,67 @@ export async function* pagesOf<Value>(
   const { part = "", follow = false, signal, timeoutMs = transport.timeoutMs } = options;
   // A consumer that has lost its cursor would get the state with no reset, and keep what was deleted.
   if (options.after === "") throw new TypeError("`after` is empty: give a cursor, or leave it out");
-  let [after, waitMs] = [options.after ?? "", 0];
-  for (;;) {
+  const ending = new AbortController();
+  const end = () => ending.abort(signal?.reason);
+
+  /** `onNext` gets the cursor of a page that has more, while the rest of that is on its way. */
+  function ask(after: string, waitMs: number, onNext: (next: string) => void): Promise<ChangePage<Value>> {
     const query = new URLSearchParams({
-      after,
+      ...(after && { after }),
       part,
       bytes: `${options.bytes ?? ""}`,
       wait: `${waitMs / 1000}`,
     });
-    const request = { path: `${feedAt(name)}/changes?${query}`, gives: "changes", waitMs };
-    let page: ChangePage<Value>;
-    try {
-      page = await transport.request(request, transport.terms({ timeoutMs: timeoutMs + waitMs, signal }));
-    } catch (error) {
-      if (follow && signal?.aborted) return;
-      if (!follow || !(error instanceof UnavailableError)) throw error;
-      options.onOutage?.(error);
-      continue;
+    const onStart = (text: string) => {
+      const [, next, more] = OPENING.exec(text) ?? [];
+      if (next && more === "t") onNext(next);
+      return !next && text.length < LONGEST_OPENING;
+    };
+    const request = { path: `${feedAt(name)}/changes?${query}`, gives: "changes", waitMs, onStart };
+    return transport.request(
+      request,
+      transport.terms({ timeoutMs: timeoutMs + waitMs, signal: ending.signal }),
+    );
+  }
+
+  /** `next` is known as soon as the page has begun, and `undefined` if it has no more. */
+  function begin(after: string, waitMs: number) {
+    let tell: (next?: string) => void = () => {};
+    const next = new Promise<string | undefined>((resolve) => {
+      tell = resolve;
+    });
+    const page = ask(after, waitMs, tell);
+    const hasEnded = () => tell();
+    page.then(hasEnded, hasEnded);
+    return { after, page, next };
+  }
+
+  if (signal?.aborted) end();
+  signal?.addEventListener("abort", end);
+  try {
+    const waitMs = follow ? WAIT_MS : 0;
+    for (let [asked, isEarly] = [begin(options.after ?? "", 0), false]; ; ) {
+      const next = await asked.next;
+      const ahead = next === undefined ? undefined : begin(next, 0);
+      let page: ChangePage<Value>;
+      try {
+        page = await asked.page;
+        if (ending.signal.aborted) throw ending.signal.reason;
+      } catch (error) {
+        if (follow && signal?.aborted) return;
+        // One that was asked for early may have run out of time while the application had the thread.
+        if (!(follow || isEarly) || !(error instanceof UnavailableError)) throw error;
+        if (!isEarly) options.onOutage?.(error);
+        [asked, isEarly] = [begin(asked.after, 0), false];
+        continue;
+      }
+      yield page;
+      if (!follow && !page.more) return;
+      // A second attempt may have brought another page than the first had begun.
+      [asked, isEarly] = ahead?.after === page.next ? [ahead, true] : [begin(page.next, waitMs), false];
     }
-    yield page;
-    if (!follow && !page.more) return;
-    [after, waitMs] = [page.next, follow ? WAIT_MS : 0];
+  } finally {
+    signal?.removeEventListener("abort", end);
+    end();
   }
 }

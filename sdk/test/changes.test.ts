@@ -55,3 +55,48 @@ test("a server adds a feed, reads its state, follows it from a cursor, and remov
   await admin.removeFeed("search");
   await assert.rejects(read({ follow: true }), { status: 404 });
 });
+
+test("the next page is asked for while one is on its way, and is dropped if that one breaks off", async (t) => {
+  const cluster = await Cluster.start(1, 1);
+  t.after(() => cluster.stop());
+  const [url, acme] = [cluster.nodes.map((it) => it.url), cluster.client("t-acme")];
+  const admin = new Admin({ url, token: cluster.token, timeoutMs: PATIENCE_MS });
+  await admin.addFeed("all");
+  let after = "now";
+  for await (const { next } of admin.changes("all", { after })) after = next;
+  const values = Array.from({ length: 30 }, (_, at) => at);
+  for (const value of values) await acme.put("a", value);
+
+  let [requests, asked, wasCut, onRequest] = [0, "", false, () => {}];
+  const breakingOnce: typeof fetch = async (target, init) => {
+    if (!`${target}`.includes("/changes?")) return fetch(target, init);
+    asked = `${target}`;
+    onRequest();
+    if (++requests > 1) return fetch(target, init);
+    // Its second attempt gives a shorter page.
+    const response = await fetch(`${target}`.replace("bytes=1", "bytes=2000"), init);
+    const start = new TextEncoder().encode((await response.text()).replace(/"changes".*/, ""));
+    const body = new ReadableStream({
+      start(stream) {
+        stream.enqueue(start);
+        onRequest = () => {
+          wasCut ||= requests === 1 && asked !== target;
+          stream.error(new Error("cut off"));
+        };
+      },
+    });
+    return new Response(body, response);
+  };
+  const consumer = new Admin({ url, token: cluster.token, timeoutMs: PATIENCE_MS, fetch: breakingOnce });
+  const seen: unknown[] = [];
+  for await (const { changes } of consumer.changes("all", { after, bytes: 1 }))
+    seen.push(...changes.map((it) => !it.reset && it.value));
+  assert.deepEqual(seen, values);
+  assert.ok(wasCut, "the second request was for a later page, while the first was open");
+
+  const leaving = new AbortController();
+  const pages = admin.changes("all", { after, bytes: 1, signal: leaving.signal });
+  await pages.next();
+  leaving.abort();
+  await assert.rejects(pages.next(), { name: "AbortError" });
+});

@@ -162,7 +162,11 @@ fn a_release_and_its_rollback_are_measured_and_give_no_wrong_answer() {
 fn a_change_feed_is_measured_and_its_consumers_copy_checked() {
     let report = bench("tidewell --scale 0.003 --doc-scale 0.05 --rate 100 --fault feed", &[]);
     let found = |name| report.stages.iter().flat_map(|it| &it.findings).find(|it| it.name == name)?.value;
-    assert!(["changes", "behind, p99", "caught up in"].into_iter().all(|name| found(name) > Some(0.0)));
+    assert!(
+        ["changes", "behind, p99", "caught up in", "copies checked"]
+            .into_iter()
+            .all(|name| found(name) > Some(0.0))
+    );
 }
 
 #[test]

@@ -19,6 +19,7 @@ use jiff::Timestamp;
 use jiff::fmt::rfc2822::DateTimeParser;
 use tidewell_gateway::{Claims, HEARTBEAT};
 use tidewell_model::UnixMs;
+use tidewell_model::change_feed::Opening;
 use ureq::Agent;
 use ureq::http::{Method, Uri};
 use ureq::tls::{RootCerts, TlsConfig};
@@ -162,6 +163,7 @@ impl Client {
         let (mut refusals, mut obstacle, mut last_failure) = (0, None, None);
         let (mut first_to_refuse_token, mut moves) = (None, 0);
         let mut may_have_been_repeated = false;
+        let no_answer = if request.method == Method::GET { NoAnswer::ToRead } else { NoAnswer::ToWrite };
         loop {
             // One attempt can outlast all patience, so that starts only with the last node's turn.
             unasked = unasked.saturating_sub(1);
@@ -227,7 +229,7 @@ impl Client {
                 if let Some(obstacle) = obstacle {
                     failure = failure.context(format!("{obstacle:#}"));
                 }
-                return Err(if request.is_impatient { failure } else { failure.context(NoAnswer) });
+                return Err(if request.is_impatient { failure } else { failure.context(no_answer) });
             } else if last_failure.is_some() {
                 std::thread::sleep(if witness.is_some() { Duration::ZERO } else { RETRY_PAUSE });
             } else {
@@ -236,7 +238,7 @@ impl Client {
                     let urls = self.urls.join(", ");
                     let error = obstacle
                         .unwrap_or_else(|| anyhow!("nothing listens at {urls}; is the cluster running?"));
-                    return Err(if may_have_been_repeated { error.context(NoAnswer) } else { error });
+                    return Err(if may_have_been_repeated { error.context(no_answer) } else { error });
                 }
             }
         }
@@ -317,8 +319,13 @@ impl Client {
             200 if request.is_binary => _ = body.read_to_end(&mut reply.bytes)?,
             _ => {
                 let mut text = Vec::new();
+                if let Some(listener) = &request.on_opening {
+                    body.by_ref().take(Opening::LONGEST as u64).read_to_end(&mut text)?;
+                    Opening::of(&text).into_iter().for_each(|it| _ = listener.send((it, self.clone())));
+                }
                 body.read_to_end(&mut text)?;
-                reply.text = String::from_utf8_lossy(&text).into_owned();
+                reply.text = String::from_utf8(text)
+                    .unwrap_or_else(|it| String::from_utf8_lossy(it.as_bytes()).into_owned());
             }
         }
         reply.is_from_node = reply.fits(request, header("content-type").unwrap_or_default());

@@ -104,7 +104,7 @@ impl Reply {
                 },
             ),
         };
-        Err(if self.is_open { error.context(NoAnswer) } else { error })
+        Err(if self.is_open { error.context(NoAnswer::ToWrite) } else { error })
     }
 }
 
@@ -158,7 +158,10 @@ impl Display for Refusal {
 
 impl std::error::Error for Refusal {}
 
-/// No answer came, so a write may or may not have taken effect.
-#[derive(Debug, thiserror::Error)]
-#[error("the cluster gave no final answer, so a write may or may not have taken effect")]
-pub struct NoAnswer;
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub enum NoAnswer {
+    #[error("the cluster gave no final answer")]
+    ToRead,
+    #[error("the cluster gave no final answer, so a write may or may not have taken effect")]
+    ToWrite,
+}

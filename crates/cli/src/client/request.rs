@@ -1,11 +1,13 @@
 //! A request, and what makes it safe to send again.
 
 use std::fmt::Display;
+use std::sync::mpsc::Sender;
 
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use tidewell_model::change_feed::Opening;
 use ureq::http::{HeaderMap, Method};
 
-use super::Key;
+use super::{Client, Key, fresh_key};
 
 pub struct Request {
     pub(super) method: Method,
@@ -19,6 +21,8 @@ pub struct Request {
     pub(super) may_be_held: bool,
     pub(super) is_impatient: bool,
     pub(super) is_binary: bool,
+    /// Hears how a feed's page begins, before the rest has come.
+    pub on_opening: Option<Sender<(Opening, Client)>>,
     is_repeatable: bool,
     space: Option<String>,
 }
@@ -37,6 +41,7 @@ impl Request {
             may_be_held: false,
             is_impatient: false,
             is_binary: false,
+            on_opening: None,
             is_repeatable: false,
             space: None,
         }
@@ -78,6 +83,11 @@ impl Request {
     /// It is given up early, since the reason for a 503 is what the user wants to know.
     pub fn impatient(self) -> Self {
         Self { is_impatient: true, ..self }
+    }
+
+    /// A dry run needs no key, and is to tell at once why the write would have to wait.
+    pub fn write_unless(self, is_dry_run: bool) -> Self {
+        if is_dry_run { self.repeatable().impatient() } else { self.key(fresh_key()) }
     }
 
     /// It keeps to one tenant of this space, as every write does whose path names one.

@@ -1,15 +1,18 @@
 //! `tidewell changes`.
 
+use std::sync::mpsc;
+use std::thread::JoinHandle;
+
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 use serde_json::json;
 use serde_json::value::RawValue;
 use tidewell_model::Name;
-use tidewell_model::change_feed::Portion;
+use tidewell_model::change_feed::{Opening, Portion};
 use ureq::http::Method;
 
 use super::connection::Connection;
-use crate::client::{Request, encode};
+use crate::client::{Client, Reply, Request, encode};
 use crate::output;
 
 /// Well within the time after which the client takes an answer for lost.
@@ -43,6 +46,14 @@ struct Page<'a> {
     more: bool,
 }
 
+/// A page that is on its way.
+struct Asked {
+    after: String,
+    /// Each comes with a client that keeps to the node that has answered.
+    opening: mpsc::Receiver<(Opening, Client)>,
+    answer: JoinHandle<(Client, Result<Reply>)>,
+}
+
 impl Changes {
     pub fn run(self) -> Result<()> {
         // As a rule an empty one is left by a command that failed, and all state would come again.
@@ -50,14 +61,17 @@ impl Changes {
             self.after.as_ref().is_none_or(|it| !it.trim().is_empty()),
             "the cursor is empty: give one, or leave out --after to begin with the present state"
         );
-        let (client, mut after) = (self.connection.open()?, self.after.unwrap_or_default());
-        let (part, mut is_first) = (self.part.map(|it| it.to_string()).unwrap_or_default(), true);
+        let mut asked = self.ask(self.connection.open()?, self.after.clone().unwrap_or_default(), 0);
+        let wait = if self.follow { WAIT_SECONDS } else { 0 };
         loop {
-            let wait = if self.follow && !is_first { WAIT_SECONDS } else { 0 };
-            let path =
-                format!("/v1/feeds/{}/changes?after={}&part={part}&wait={wait}", self.name, encode(&after));
-            let request = Request::new(Method::GET, path);
-            let reply = if wait > 0 { client.call_through_outages(&request) } else { client.call(&request) }?;
+            let Asked { after, opening, answer } = asked;
+            let ahead = opening
+                .recv()
+                .ok()
+                .filter(|(it, _)| it.more)
+                .map(|(it, client)| self.ask(client, it.next, wait));
+            let (client, reply) = answer.join().expect("a request does not panic");
+            let reply = reply?;
             let Page { changes, next, more } = serde_json::from_str(&reply.text)?;
             let is_last = !more && !self.follow;
             if !changes.is_empty() || is_last || next != after {
@@ -68,7 +82,24 @@ impl Changes {
                 return Ok(());
             }
             output::check_reader()?;
-            (after, is_first) = (next, false);
+            // A second attempt may have brought another page than the first had begun.
+            asked = ahead.filter(|it| it.after == next).unwrap_or_else(|| self.ask(client, next, wait));
         }
+    }
+
+    fn ask(&self, client: Client, after: String, wait: u32) -> Asked {
+        let from = if after.is_empty() { String::new() } else { format!("after={}&", encode(&after)) };
+        let part = self.part.map(|it| it.to_string()).unwrap_or_default();
+        let mut request = Request::new(
+            Method::GET,
+            format!("/v1/feeds/{}/changes?{from}part={part}&wait={wait}", self.name),
+        );
+        let (listener, opening) = mpsc::channel();
+        request.on_opening = Some(listener);
+        let answer = std::thread::spawn(move || {
+            let reply = if wait > 0 { client.call_through_outages(&request) } else { client.call(&request) };
+            (client, reply)
+        });
+        Asked { after, opening, answer }
     }
 }

@@ -7,8 +7,10 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use tidewell_lab::local::LocalCluster;
+use tidewell_model::backup::RestoreStep;
 
 use crate::backups::{back_up, new_space, run, small};
+use crate::put_back::take_step;
 use crate::support::{COUNTER, Space, assert_contains, eventually, options, stderr, stdout};
 
 type Docs = BTreeMap<String, Value>;
@@ -28,7 +30,8 @@ impl Consumer {
 
     /// Its changes, and whether more follow.
     fn page(&mut self) -> (Vec<Value>, bool) {
-        let path = format!("/v1/feeds/all/changes?after={}&{}", self.cursor, self.query);
+        let after = if self.cursor.is_empty() { "" } else { "after=" };
+        let path = format!("/v1/feeds/all/changes?{after}{}&{}", self.cursor, self.query);
         let mut page = self.via.get(&path).is(200);
         self.cursor = page["next"].as_str().unwrap().into();
         let changes: Vec<Value> = serde_json::from_value(page["changes"].take()).unwrap();
@@ -375,10 +378,22 @@ fn bad_feeds_and_cursors_get_clear_errors() {
     for (query, part) in [
         (format!("after={cursor}"), "no cursor of the feed"),
         ("after=7".into(), "no cursor of the feed"),
+        ("after=&wait=0".into(), "`after` is empty"),
+        ("after".into(), "`after` is empty"),
         ("part=0/4".into(), "as in 2/4"),
         ("wait=soon".into(), "seconds"),
     ] {
         assert_contains(space.get(&format!("/v1/feeds/all/changes?{query}")).fails(400, "bad_request"), part);
     }
     assert_contains(stderr(&space.command(&["changes", "all", "--after", ""]).output().unwrap()), "empty");
+}
+
+#[test]
+fn the_command_names_an_interrupted_restore_and_speaks_of_no_write() {
+    let space = Space::alone();
+    add_feed(&space, "");
+    take_step(&space, 7, "half", RestoreStep::Begin);
+    let said = stderr(&command(&space, "changes all"));
+    assert_contains(&said, "\"half\" is being restored");
+    assert!(!said.contains("write"), "{said}");
 }

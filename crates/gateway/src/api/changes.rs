@@ -11,7 +11,7 @@ use futures_util::stream::FuturesUnordered;
 use hyper::StatusCode;
 use tidewell_model::caller::Call;
 use tidewell_model::change_feed::records::{Kind, Record, Subject};
-use tidewell_model::change_feed::{ChangeFeed, Cursor, Page, Portion, Reading, Start};
+use tidewell_model::change_feed::{ChangeFeed, Cursor, Opening, Page, Portion, Reading, Start};
 use tidewell_model::request::Response;
 use tidewell_model::{ApiError, ErrorCode, Millis, Name};
 use tokio::sync::Semaphore;
@@ -22,10 +22,11 @@ use super::{Answer, name, off_thread, settings};
 use crate::Gateway;
 use crate::auth::Claims;
 use crate::calls::{Calls, wrong_response};
-use crate::http::{JSON, Upload, bad_request, parse_param, query_params, reply_of};
+use crate::http::{JSON, Reply, Upload, bad_request, parse_param, query_pairs, query_params, reply_of};
 use crate::turns::wait_for_turn;
 
-const PAGE_WEIGHT: usize = 4 << 20;
+const PARAMETERS: [&str; 4] = ["after", "wait", "part", "bytes"];
+const PAGE_WEIGHT: usize = 8 << 20;
 const PAGES_AT_ONCE: usize = 8;
 /// A heavier page is rendered off the threads that serve connections.
 const LIGHT_PAGE: usize = 256 << 10;
@@ -60,7 +61,13 @@ pub async fn page(
 ) -> Answer {
     let name = name(encoded)?;
     claims.require_change_feed(&name)?;
-    let [after, wait, part, bytes] = query_params(query, ["after", "wait", "part", "bytes"])?;
+    let [after, wait, part, bytes] = query_params(query, PARAMETERS)?;
+    // A consumer that has lost its cursor would get the state with no reset, and keep what was deleted.
+    if query_pairs(query, &PARAMETERS).flatten().any(|(at, value)| at == 0 && value.is_empty()) {
+        return Err(bad_request(
+            "`after` is empty: give a cursor, or leave it out to begin with the present state",
+        ));
+    }
     let bytes: Option<NonZeroUsize> = parse_param("bytes", bytes, "a whole number above 0")?;
     let wait = parse_wait(wait)?.unwrap_or_default().min(claims.time_left(gateway.backend.now().wall));
     let until = gateway.backend.mono() + wait.as_millis() as Millis;
@@ -114,7 +121,7 @@ async fn begin(
 
 async fn begin_again(gateway: &Gateway, name: &Name, portion: Portion) -> Answer {
     let (_, cursor) = begin(gateway, name, portion, Start::Again).await?;
-    reply(br#"{"changes":[{"reset":true},"#.to_vec(), name, &cursor)
+    Ok(reply([&opening(name, &cursor)[..], br#"{"reset":true}"#].concat()))
 }
 
 async fn read_on(
@@ -138,12 +145,13 @@ async fn read_on(
         };
         let is_gone = || gateway.backend.settings().get(name).is_none_or(|it: ChangeFeed| it.id != feed.id);
         if !records.is_empty() || !next.is_current || gateway.backend.mono() >= until || is_gone() {
+            let opening = opening(name, &next);
             let text = match weight {
-                ..LIGHT_PAGE => render(&records, weight),
-                _ => off_thread(gateway, move || render(&records, weight)).await?,
+                ..LIGHT_PAGE => render(opening, &records, weight),
+                _ => off_thread(gateway, move || render(opening, &records, weight)).await?,
             };
             let malformed = || ApiError::new(ErrorCode::LoadFailed, "a stored change is malformed");
-            return reply(text.ok_or_else(malformed)?, name, &next);
+            return text.map(reply).ok_or_else(malformed);
         }
         cursor = next;
     }
@@ -167,10 +175,14 @@ async fn read(gateway: &Gateway, feed: &ChangeFeed, cursor: &Cursor, full: usize
     }
 }
 
-/// The start of a page, in which each change is followed by a comma. `None` if a record is malformed.
-fn render(records: &[Bytes], weight: usize) -> Option<Vec<u8>> {
-    let (mut out, mut start) = (Vec::with_capacity(weight + 1024), Vec::new());
-    out.extend_from_slice(br#"{"changes":["#);
+fn opening(name: &Name, next: &Cursor) -> Vec<u8> {
+    Opening { next: next.to_text(name), more: !next.is_current }.to_bytes()
+}
+
+/// Appends the changes, each followed by a comma. `None` if a record is malformed.
+fn render(mut out: Vec<u8>, records: &[Bytes], weight: usize) -> Option<Vec<u8>> {
+    let mut start = Vec::new();
+    out.reserve(weight + 1024);
     for record in records.iter().flat_map(|bytes| Record::all_in(bytes)) {
         let record = record?;
         let Subject { kind, space, tenant, seq } = record.subject;
@@ -201,9 +213,8 @@ fn render(records: &[Bytes], weight: usize) -> Option<Vec<u8>> {
     Some(out)
 }
 
-fn reply(mut text: Vec<u8>, name: &Name, next: &Cursor) -> Answer {
+fn reply(mut text: Vec<u8>) -> Reply {
     text.pop_if(|last| *last == b',');
-    write!(text, r#"],"next":"{}","more":{}}}"#, next.to_text(name), !next.is_current)
-        .expect("writing into memory");
-    Ok(reply_of(StatusCode::OK, JSON, text))
+    text.extend_from_slice(b"]}");
+    reply_of(StatusCode::OK, JSON, text)
 }

@@ -28,7 +28,7 @@ use hyper::header::{AUTHORIZATION, HOST, HeaderValue};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 pub use api::{Doc, Docs, EventReply, EventState, SpaceStatus};
-pub use changes::{Change, ChangePage};
+pub use changes::{Change, ChangePage, Pages};
 pub use cluster::{ClusterView, NodeView};
 pub use events::Events;
 pub use homes::Homes;
@@ -257,6 +257,9 @@ impl Client {
         let mut message = hyper::Request::new(Full::new(request.body.clone()));
         *message.method_mut() = request.method.clone();
         *message.uri_mut() = request.uri().map_err(TransportError::unsent)?;
+        if let Some(tap) = &request.tap {
+            message.extensions_mut().insert(tap.clone());
+        }
         let headers = message.headers_mut();
         headers.insert(HOST, pool.host().clone());
         headers.insert(AUTHORIZATION, self.token.latest().authorization.clone());

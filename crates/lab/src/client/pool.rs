@@ -21,6 +21,7 @@ use tokio::time::{Instant, timeout};
 
 use super::link::{Fields, Link};
 use super::lookout::Vigil;
+use super::request::Tap;
 use super::{Limits, Response, TransportError};
 
 /// As in common clients. A node closes an idle connection a little later, and a request must not meet that.
@@ -142,12 +143,17 @@ impl Pool {
         may_have_been_sent: &mut bool,
     ) -> anyhow::Result<Response> {
         let mut connection = self.connection().await?;
+        let tap = request.extensions().get::<Tap>().cloned();
         *may_have_been_sent = true;
         let response = connection.try_send_request(request).await.map_err(|mut error| {
             *may_have_been_sent = error.take_message().is_none();
             error.into_error()
         })?;
         let (head, body) = response.into_parts();
+        let body = body.map_frame(|frame| {
+            tap.as_ref().zip(frame.data_ref()).inspect(|(tap, piece)| _ = tap.0.send(Bytes::clone(piece)));
+            frame
+        });
         let body = body.collect().await?.to_bytes();
         self.idle.lock().push((Instant::now(), connection));
         self.vigil.hear();

@@ -10,6 +10,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tidewell_model::ids::excerpt;
+use tokio::sync::mpsc::UnboundedSender;
 
 #[derive(Clone, Debug)]
 pub struct Request {
@@ -21,11 +22,23 @@ pub struct Request {
     pub body: Bytes,
     /// How long the node may hold the request on purpose; sent as `wait=SECONDS`.
     pub wait: Duration,
+    pub(super) tap: Option<Tap>,
 }
+
+/// Gets the pieces of an answer over HTTP as they come.
+#[derive(Clone, Debug)]
+pub(super) struct Tap(pub UnboundedSender<Bytes>);
 
 impl Request {
     pub fn new(method: Method, path: impl Into<String>) -> Self {
-        Self { method, path: path.into(), headers: Vec::new(), body: Bytes::new(), wait: Duration::ZERO }
+        Self {
+            method,
+            path: path.into(),
+            headers: Vec::new(),
+            body: Bytes::new(),
+            wait: Duration::ZERO,
+            tap: None,
+        }
     }
 
     pub fn get(path: impl Into<String>) -> Self {

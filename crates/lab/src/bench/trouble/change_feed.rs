@@ -1,21 +1,22 @@
 //! A change feed of all spaces, with one consumer that keeps up, and then is away for a stage.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use serde_json::json;
 use serde_json::value::RawValue;
 use tidewell_model::ids::hash_of_name;
 use tidewell_model::{HashMap, Seq, Text};
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{sleep, timeout};
 
 use super::Finding;
 use crate::bench::{Latency, Plan, Run, Stage};
-use crate::client::{ChangePage, Client, Request};
+use crate::client::{ChangePage, Client, Pages};
 
 const FEED: &str = "bench";
 const WAIT: Duration = Duration::from_secs(1);
@@ -25,8 +26,19 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const PROBES: &str = "feed-probe-";
 /// The consumer keeps a copy of one space in so many, to be checked.
 const SAMPLED_ONE_IN: u64 = 8;
-/// For a consumer that gains on the changes too slowly.
-const LONGEST_IN_DURATIONS: u32 = 10;
+/// Each reading that is to catch up gets so many times the length of a stage.
+const LONGEST_IN_STAGES: u32 = 2;
+const LEAST_PATIENCE: Duration = Duration::from_secs(20);
+
+/// What a consumer has done since this was last taken.
+#[derive(Default)]
+struct Work {
+    pages: u64,
+    changes: u64,
+    bytes: u64,
+    /// With pages that had come, as against waiting for them.
+    busy: Duration,
+}
 
 struct Consumer {
     client: Client,
@@ -37,18 +49,18 @@ struct Consumer {
     /// The hash of each document's value.
     copies: BTreeMap<Text, BTreeMap<Text, u64>>,
     lags: Latency,
-    changes: u64,
-    bytes: u64,
+    work: Work,
 }
 
 impl Consumer {
     /// Says whether more follow.
-    async fn take_page(&mut self, wait: Duration) -> Result<bool> {
-        let reply =
-            self.client.send_retrying(&Request::changes(FEED, &self.cursor, wait, "")).await?.success()?;
-        let ChangePage::<&RawValue> { changes, next, more } = serde_json::from_slice(&reply.body)?;
-        (self.cursor, self.changes, self.bytes) =
-            (next, self.changes + changes.len() as u64, self.bytes + reply.body.len() as u64);
+    fn take_page(&mut self, text: &[u8]) -> Result<bool> {
+        let began = Instant::now();
+        let ChangePage::<&RawValue> { changes, next, more } = serde_json::from_slice(text)?;
+        self.cursor = next;
+        self.work.pages += 1;
+        self.work.changes += changes.len() as u64;
+        self.work.bytes += text.len() as u64;
         for change in changes {
             ensure!(!change.reset, "a consumer that is not too far behind got {change:?}");
             let last = self.seqs.insert(change.space.clone(), change.seq);
@@ -65,25 +77,31 @@ impl Consumer {
                 };
             }
         }
+        self.work.busy += began.elapsed();
         Ok(more)
     }
 
-    /// Returns how long that took.
-    async fn catch_up(&mut self) -> Result<Duration> {
-        let began = Instant::now();
-        while self.take_page(Duration::ZERO).await? {}
-        Ok(began.elapsed())
-    }
-
-    async fn follow(&mut self) -> Result<()> {
+    /// With a `wait`, it never ends.
+    async fn read(&mut self, wait: Duration) -> Result<()> {
         loop {
-            self.take_page(WAIT).await?;
+            let mut pages = Pages::new(&self.client, FEED, &self.cursor, wait);
+            while let Some(text) = pages.after(&self.cursor).await.transpose()? {
+                if !block_in_place(|| self.take_page(&text))? && wait.is_zero() {
+                    return Ok(());
+                }
+            }
         }
     }
 
-    /// Once nothing changes any more.
+    /// Returns for how many seconds it has read, and whether it has caught up.
+    async fn catch_up(&mut self, patience: Duration) -> Result<(f64, bool)> {
+        let began = Instant::now();
+        let outcome = timeout(patience, self.read(Duration::ZERO)).await.ok().transpose()?;
+        Ok((began.elapsed().as_secs_f64(), outcome.is_some()))
+    }
+
+    /// Once nothing changes any more, and it has caught up.
     async fn check(&mut self, run: &Run) -> Result<()> {
-        self.catch_up().await?;
         let names = (0..run.workload.spaces().count).map(|space| Text::from(run.space_name(space)));
         let sampled = names.filter(|name| hash_of_name(name).is_multiple_of(SAMPLED_ONE_IN));
         for space in BTreeSet::from_iter(sampled.chain(self.copies.keys().cloned())) {
@@ -112,6 +130,11 @@ async fn probe(client: Client, start: Instant) -> Result<()> {
     Ok(())
 }
 
+/// A run that is ended early has still told these.
+fn tell(findings: &[Finding]) {
+    findings.iter().for_each(|it| eprintln!("{}: {it}", it.name));
+}
+
 /// The stages without a feed come first and last, so that a drift of the machine counts on both sides.
 pub async fn measure(run: &Arc<Run>, plan: Plan) -> Result<Vec<Stage>> {
     let named = |what: &str| Plan { name: format!("{}, {what}", plan.name), ..plan.clone() };
@@ -120,19 +143,27 @@ pub async fn measure(run: &Arc<Run>, plan: Plan) -> Result<Vec<Stage>> {
 
     let (client, start) = (run.client.apart(), Instant::now());
     client.add_change_feed(FEED, "", Duration::from_secs(86_400)).await?;
-    let (cursor, seqs, copies, lags, changes, bytes) = Default::default();
-    let mut consumer = Consumer { client: client.clone(), cursor, start, seqs, copies, lags, changes, bytes };
-    let took = consumer.catch_up().await?.as_secs_f64();
+    let (cursor, seqs, copies, lags, work) = Default::default();
+    let mut consumer = Consumer { client: client.clone(), cursor, start, seqs, copies, lags, work };
+    let away = plan.warm_up + plan.duration;
+    let patience = (LONGEST_IN_STAGES * away).max(LEAST_PATIENCE);
+    let (took, has_state) = consumer.catch_up(patience).await?;
+    let state = take(&mut consumer.work);
     let mut findings = vec![
-        Finding::new("state read at", std::mem::take(&mut consumer.changes) as f64 / took, " documents/s"),
-        Finding::new("which is", std::mem::take(&mut consumer.bytes) as f64 / took / 1e6, " MB/s"),
+        Finding::new("state read at", state.changes as f64 / took, " documents/s"),
+        Finding::new("which is", state.bytes as f64 / took / 1e6, " MB/s"),
     ];
+    tell(&findings);
+    if !has_state {
+        run.client.remove_change_feed(FEED).await?;
+        bail!("the state was not read in {patience:?}: give a lower --doc-scale or a longer --duration");
+    }
 
     // Tasks of their own, so that no page delays the generator.
     let (stop, stopped) = tokio::sync::oneshot::channel::<()>();
     let following = tokio::spawn(async move {
         tokio::select! {
-            failed = consumer.follow() => failed?,
+            failed = consumer.read(WAIT) => failed?,
             failed = probe(client, start) => failed?,
             _ = stopped => {}
         }
@@ -141,40 +172,52 @@ pub async fn measure(run: &Arc<Run>, plan: Plan) -> Result<Vec<Stage>> {
     let mut followed = run.stage(named("with a feed and its consumer")).await?;
     drop(stop);
     let mut consumer = following.await??;
-    let seconds = (plan.warm_up + plan.duration).as_secs_f64();
+    let (seconds, kept_up) = (away.as_secs_f64(), take(&mut consumer.work));
     findings.extend([
-        Finding::new("changes", consumer.changes as f64 / seconds, "/s"),
-        Finding::new("their JSON", consumer.bytes as f64 / seconds / 1e6, " MB/s"),
+        Finding::new("changes", kept_up.changes as f64 / seconds, "/s"),
+        Finding::new("their JSON", kept_up.bytes as f64 / seconds / 1e6, " MB/s"),
         Finding::count("cursor's length", consumer.cursor.len() as u64),
         Finding::new("behind, median", consumer.lags.quantile(0.5), " ms"),
         Finding::new("behind, p99", consumer.lags.quantile(0.99), " ms").at_most(1_000.0),
         Finding::new("behind, at most", consumer.lags.quantile(1.0), " ms"),
     ]);
-    consumer.catch_up().await?;
+    tell(&findings[2..]);
+    consumer.catch_up(patience).await?;
+    let changes_in_a_stage = kept_up.changes + take(&mut consumer.work).changes;
 
-    let (away, longest) = (plan.warm_up + plan.duration, LONGEST_IN_DURATIONS * plan.duration);
     let absence = Plan {
-        duration: away + longest,
+        duration: plan.duration + patience,
         stop: Arc::default(),
         ..named("while the consumer is away and returns")
     };
     let stop = absence.stop.clone();
     let returning = tokio::spawn(async move {
         sleep(away).await;
-        let took = timeout(longest, consumer.catch_up()).await.ok().transpose();
+        let outcome = consumer.catch_up(patience).await;
         stop.store(true, Ordering::Relaxed);
-        took.map(|took| (consumer, took))
+        outcome.map(|outcome| (consumer, outcome))
     });
     let mut absent = run.stage(absence).await?;
-    let (mut consumer, took) = returning.await??;
+    let (mut consumer, (took, has_caught_up)) = returning.await??;
+    let Work { pages, changes, bytes, busy } = take(&mut consumer.work);
+    let stages_read =
+        if has_caught_up { 1.0 + took / seconds } else { changes as f64 / changes_in_a_stage as f64 };
     absent.findings = vec![
-        Finding::new("away for", away.as_secs_f64(), " s"),
-        Finding::new("caught up in", took.map(|it| it.as_secs_f64()), " s"),
-        Finding::new("it read", took.map(|it| (away + it).div_duration_f64(it)), " times the rate")
-            .at_least(3.0),
+        Finding::new("away for", seconds, " s"),
+        Finding::new("caught up in", has_caught_up.then_some(took), " s"),
+        Finding::new("it read", stages_read * seconds / took, " times the rate").at_least(3.0),
+        Finding::new("which was", bytes as f64 / took / 1e6, " MB/s"),
+        Finding::new("a page had", bytes as f64 / pages as f64 / 1e6, " MB"),
+        Finding::new("one came every", 1e3 * took / pages as f64, " ms"),
+        Finding::new("it was busy for", 100.0 * busy.as_secs_f64() / took, "% of the time"),
     ];
+    tell(&absent.findings);
     run.settle().await?;
-    consumer.check(run).await?;
+    let (_, is_current) = consumer.catch_up(patience).await?;
+    if is_current {
+        consumer.check(run).await?;
+    }
+    absent.findings.push(Finding::new("copies checked", is_current.then_some(1.0), "").at_least(1.0));
     run.client.remove_change_feed(FEED).await?;
 
     let after = run.stage(named("after the feed")).await?;

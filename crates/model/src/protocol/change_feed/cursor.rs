@@ -161,10 +161,10 @@ impl Cursor {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
 
-    fn with_tracks(count: u32) -> Cursor {
+    pub fn with_tracks(count: u32) -> Cursor {
         let track = |number| {
             let range = Portion { number, count }.range();
             let position = Position { log: range.first, row: 100_000_000, author: Leadership::FILLER };

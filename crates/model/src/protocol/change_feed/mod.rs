@@ -5,6 +5,7 @@
 //! These have nothing to do with [`crate::feed`], which a leader pushes to an executor. See `journal/change-feeds.md`.
 
 mod cursor;
+mod opening;
 mod reading;
 pub mod records;
 mod track;
@@ -12,6 +13,7 @@ mod track;
 use serde::{Deserialize, Serialize};
 
 pub use self::cursor::{Cursor, Portion, Start};
+pub use self::opening::Opening;
 pub use self::reading::{Page, Reading};
 pub use self::track::{Ask, Begun, Given, Position, Stretch, Stride, Track};
 use crate::settings::{Setting, Settings, Topic};

@@ -7,10 +7,12 @@ use bytes::Bytes;
 use super::{Ask, Cursor, Stride, Track};
 use crate::{ApiError, SpaceHash, Text};
 
-const ASKED_AT_ONCE: usize = 12;
+/// Each answer waits until its leader has confirmed that it leads. So all that fill a page are asked for together.
+const ASKED_AT_ONCE: usize = 16;
 /// The state of so many shards is read at a time, since a cursor names a document for each.
 const STATES_AT_ONCE: usize = 4;
-const STRIDES_PER_PAGE: usize = 8;
+/// A heavier stride would keep a reader, and a link, from others for too long.
+const FEWEST_STRIDES_PER_PAGE: usize = 4;
 
 pub struct Reading {
     /// Without its tracks.
@@ -18,7 +20,8 @@ pub struct Reading {
     prefix: Text,
     full_weight: usize,
     due: VecDeque<Track>,
-    asked: Vec<Track>,
+    /// Each with the weight that is kept free for it.
+    asked: Vec<(Track, usize)>,
     /// Those that lack nothing, and those whose shard has failed.
     done: Vec<Track>,
     records: Vec<Bytes>,
@@ -40,7 +43,7 @@ pub enum Page {
 }
 
 impl Reading {
-    /// No further shard is asked once the page has `full_weight`.
+    /// The page passes `full_weight` only by the rows with which its strides end.
     pub fn new(mut cursor: Cursor, prefix: Text, full_weight: usize) -> Self {
         let mut due = VecDeque::from(std::mem::take(&mut cursor.tracks));
         due.rotate_left(cursor.turn);
@@ -50,22 +53,29 @@ impl Reading {
 
     /// To be sent to the leader of its track's hash. Each needs an answer before the page can be finished.
     pub fn next_ask(&mut self) -> Option<Ask> {
-        if self.is_astray || self.weight >= self.full_weight || self.asked.len() >= ASKED_AT_ONCE {
+        let taken = self.weight + self.asked.iter().map(|(_, weight)| weight).sum::<usize>();
+        let (full, places) = (self.full_weight, ASKED_AT_ONCE - self.asked.len());
+        let room = full.saturating_sub(taken);
+        // The rest of a page that is half full is not worth another wait.
+        if self.is_astray || 2 * self.weight >= full || places == 0 || room < full / ASKED_AT_ONCE {
             return None;
         }
         let begun = self.due.iter().chain(&self.done).filter(|it| it.has_begun_a_space()).count();
-        let reading_state = begun + self.asked.iter().filter(|it| !it.stretches.is_empty()).count();
+        let reading_state = begun + self.asked.iter().filter(|(it, _)| !it.stretches.is_empty()).count();
         let may_go =
             |it: &Track| it.stretches.is_empty() || it.has_begun_a_space() || reading_state < STATES_AT_ONCE;
         let track = self.due.remove(self.due.iter().position(may_go)?)?;
-        self.asked.push(track.clone());
-        Some(Ask { prefix: self.prefix.clone(), track, weight: self.full_weight / STRIDES_PER_PAGE })
+        let sharing =
+            if track.stretches.is_empty() { places } else { STATES_AT_ONCE }.min(1 + self.due.len());
+        let weight = (room / sharing).clamp(full / ASKED_AT_ONCE, full / FEWEST_STRIDES_PER_PAGE);
+        self.asked.push((track.clone(), weight));
+        Some(Ask { prefix: self.prefix.clone(), track, weight })
     }
 
     /// For the ask whose track's range begins at `first`.
     pub fn on_answer(&mut self, first: SpaceHash, answer: Result<Stride, ApiError>) {
-        let at = self.asked.iter().position(|it| it.range.first == first).expect("it was asked");
-        let track = self.asked.remove(at);
+        let at = self.asked.iter().position(|(it, _)| it.range.first == first).expect("it was asked");
+        let (track, _) = self.asked.remove(at);
         match answer {
             // Each stride may end with a large commit.
             Ok(Stride::Taken { .. }) if self.weight >= 2 * self.full_weight => self.due.push_front(track),
@@ -100,5 +110,54 @@ impl Reading {
         let turn = tracks.iter().position(|it| Some(it.range) == first).unwrap_or(0);
         let next = Cursor { is_current, tracks, turn, ..self.cursor };
         Ok(Page::Records { records: self.records, weight: self.weight, next })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::cursor::tests::with_tracks;
+    use super::*;
+
+    const FULL: usize = 1 << 20;
+
+    /// Answers all asks in rounds. `lacking` has the weight that each shard has yet to give. Returns the weight of each round.
+    fn read_page(cursor: &mut Cursor, lacking: &mut [usize]) -> Vec<usize> {
+        let firsts = Vec::from_iter(cursor.tracks.iter().map(|it| it.range.first));
+        let (mut reading, mut rounds) = (Reading::new(cursor.clone(), Text::default(), FULL), Vec::new());
+        while let asks @ [_, ..] = &Vec::from_iter(std::iter::from_fn(|| reading.next_ask()))[..] {
+            let answer = |Ask { track, weight, .. }: &Ask| {
+                let left = &mut lacking[firsts.binary_search(&track.range.first).unwrap()];
+                let weight = *weight.min(left);
+                *left -= weight;
+                let tracks = vec![(track.clone(), *left == 0)];
+                reading.on_answer(
+                    track.range.first,
+                    Ok(Stride::Taken { records: Bytes::new(), weight, tracks }),
+                );
+                weight
+            };
+            rounds.push(asks.iter().map(answer).sum());
+        }
+        let Ok(Page::Records { weight, next, .. }) = reading.finish() else { panic!("no shard has failed") };
+        assert_eq!(weight, rounds.iter().sum::<usize>(), "nothing is read in vain");
+        *cursor = next;
+        rounds
+    }
+
+    #[test]
+    fn a_consumer_that_is_behind_gets_each_page_in_one_round_and_from_all_shards_in_turn() {
+        let (mut cursor, mut lacking) = (with_tracks(72), [FULL; 72]);
+        for _ in 0..9 {
+            assert_eq!(read_page(&mut cursor, &mut lacking), [FULL]);
+        }
+        assert_eq!(lacking, [FULL - FULL / 8; 72]);
+    }
+
+    #[test]
+    fn a_shard_that_alone_is_behind_gets_the_room_of_the_others() {
+        let (mut cursor, mut lacking) = (with_tracks(16), [0; 16]);
+        lacking[15] = FULL / 2;
+        assert_eq!(read_page(&mut cursor, &mut lacking), [FULL / 16, FULL / 4, 3 * FULL / 16]);
+        assert!(cursor.is_current);
     }
 }
