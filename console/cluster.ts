@@ -14,10 +14,7 @@ type Cluster = { nodes: Member[] } & Record<
   number
 >;
 
-type Entry = { at: number; kind: string; from: string[]; to: string[] } & Record<
-  "reason" | "shard" | "node",
-  string | null
->;
+type Entry = { at: number; what: string; why: string | null };
 
 function nodeRow({
   name,
@@ -70,9 +67,8 @@ function drawCluster({ nodes, shards, groups, short, unreported, changing }: Clu
 }
 
 function drawHistory({ entries }: { entries: Entry[] }) {
-  const entryRow = ({ at, kind, reason, shard, node, from, to }: Entry) =>
-    row(time(at), kind, reason ?? "", shard ?? "", node ?? "", from.join(", "), to.join(", "));
-  const headings = ["Time", "What", "Why", "Shard", "Node", "From", "To"];
+  const entryRow = ({ at, what, why }: Entry) => row(time(at), what, why ?? "");
+  const headings = ["Time", "What", "Why"];
   return table(headings, entries.map(entryRow).reverse(), "Nothing has happened yet.");
 }
 

@@ -7,11 +7,12 @@ import { Panel } from "./view.js";
 const PAGES_SEARCHED = 5;
 const LARGE_PAGE = 1000;
 
-export function searchBox(label: string, placeholder: string, choose: (text: string) => void) {
+export function searchBox(label: string, placeholder: string, choose: (text: string) => void, value = "") {
   const input = h("input", {
     "aria-label": label,
     placeholder: `${placeholder}, then Enter`,
     spellcheck: "false",
+    value,
   });
   return form(() => choose(input.value.trim()), input);
 }

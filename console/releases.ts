@@ -7,9 +7,11 @@ import { polled } from "./view.js";
 type InForce = { release: number; percent: number };
 type Prefix = { prefix: string; inForce: InForce[]; secrets: string[] };
 type Release = InForce &
-  Record<"createdAt" | "spaces" | "failures", number> & { programs: Record<string, string> };
+  Record<"createdAt" | "spaces" | "patched" | "failures", number> & { programs: Record<string, string> };
 type Progress = Record<"others" | "moving" | "refused", number> & {
+  prefix: string;
   releases: Release[];
+  patchedSpaces: string[];
   refusals: { space: string; message: string }[];
 };
 
@@ -20,25 +22,35 @@ function drawPrefix({ prefix, inForce, secrets }: Prefix) {
   return row(link, inForce.map((it) => `${it.release} (${it.percent}%)`).join(", "), secrets.join(", "));
 }
 
-function drawRelease({ release, percent, spaces, failures, programs, createdAt }: Release) {
+function drawRelease(
+  prefix: string,
+  { release, percent, spaces, patched, failures, programs, createdAt }: Release,
+) {
   const codes = Object.entries(programs).map(([name, hash]) => `${name}  ${hash.slice(0, 12)}`);
   return row(
     `${release}`,
     percent > 0 && badge(`${percent}%`, "good"),
-    count(spaces),
-    failures > 0 ? badge(count(failures), "bad") : "0",
+    patched > 0 ? `${count(spaces)}, and ${count(patched)} patched` : count(spaces),
+    failures > 0 ? h("a", { href: address("Spaces", "", { prefix }) }, badge(count(failures), "bad")) : "0",
     folded(count(codes.length), codes.join("\n")),
     time(createdAt),
   );
 }
 
-function drawProgress({ releases, others, moving, refused, refusals }: Progress) {
-  const drawRefusal = ({ space, message }: Progress["refusals"][number]) =>
-    row(h("a", { href: address("Programs", space) }, code(space)), message);
+function drawProgress({ prefix, releases, others, moving, refused, refusals, patchedSpaces }: Progress) {
+  const link = (space: string) => h("a", { href: address("Programs", space) }, code(space));
+  const drawRefusal = ({ space, message }: Progress["refusals"][number]) => row(link(space), message);
+  const patched = patchedSpaces.map((space) => row(link(space)));
   return group(
     figures({ "Still moving": count(moving), Refused: count(refused), "With none of these": count(others) }),
-    table(HEADINGS, releases.map(drawRelease), "The prefix has no release."),
+    table(
+      HEADINGS,
+      releases.map((it) => drawRelease(prefix, it)),
+      "The prefix has no release.",
+    ),
     refusals.length > 0 && table(["Space", "Why it keeps what it has"], refusals.map(drawRefusal), ""),
+    patched.length > 0 &&
+      table(["Patched: a program was replaced or removed since the release"], patched, ""),
   );
 }
 

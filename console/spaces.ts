@@ -28,13 +28,14 @@ function cells({ name, bytes, failures, failedQueries, pendingEvents, eventsPerS
 }
 
 export const spaces: View = (api) => {
-  let prefix = "";
+  let prefix = new URLSearchParams(location.hash.slice(1)).get("prefix") ?? "";
   const pager = new Pager<string>(() => panel.restart());
   const order = choice("Order", ["Failing and busy first", "By name"], () => pager.restart());
-  const box = searchBox("Name prefix", "Prefix", (text) => {
+  const choose = (text: string) => {
     prefix = text;
     pager.restart();
-  });
+  };
+  const box = searchBox("Name prefix", "Prefix", choose, prefix);
   const panel: Panel = new Panel("Spaces", order, box);
   const draw = ({ spaces, next }: Page) =>
     group(

@@ -757,6 +757,13 @@ paths:
                         method: { type: string }
                         url: { type: string }
                         tries: { $ref: "#/components/schemas/Count" }
+                        key: { type: [string, "null"] }
+                        limit:
+                          type: [object, "null"]
+                          properties:
+                            name: { type: string }
+                            perSecond: { type: [number, "null"] }
+                            atOnce: { type: [integer, "null"] }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/spaces/{space}/requests/{id}:
@@ -904,13 +911,13 @@ paths:
       operationId: getChanges
       summary: A page of a feed's changes, for the admin or a token with `feed:NAME`. It may be empty though more follow
       parameters:
-        - { name: after, in: query, description: "The `next` of the last page. Without it, the present state comes first. `now` leaves that out", schema: { type: string } }
+        - { name: after, in: query, description: "The `next` of the last page. Without it, the present state comes first. `now` leaves that out. An empty one is refused", schema: { type: string } }
         - { name: wait, in: query, description: "Seconds to wait for a change, if there is none", schema: { type: number } }
         - { name: part, in: query, description: "Only this share of the spaces, as in 2/4. A cursor keeps its part", schema: { type: string } }
-        - { name: bytes, in: query, description: "The page ends soon after this size. The default and the most is 4 MiB", schema: { $ref: "#/components/schemas/Count" } }
+        - { name: bytes, in: query, description: "The page has about this size at most. The default and the most is 8 MiB", schema: { $ref: "#/components/schemas/Count" } }
       responses:
         "200":
-          description: The page. A commit's changes are adjacent, in one page, and have the same `space` and `seq`
+          description: The page, which begins with `next` and `more`. A commit's changes are adjacent, in one page, and have the same `space` and `seq`
           content:
             application/json:
               schema:
@@ -1042,6 +1049,8 @@ paths:
                         node: { type: [string, "null"], description: "The node that it happened to, or the shard's leader" }
                         from: { type: array, items: { type: string }, description: The stores that lose the leadership or a copy }
                         to: { type: array, items: { type: string }, description: The stores that gain it }
+                        what: { type: string, description: "In words, as in `shard 3 is split`" }
+                        why: { type: [string, "null"], description: The reason in words }
                   next: { type: [integer, "null"], format: int64, description: "The `after` of the next page" }
                   last: { type: integer, format: int64, description: "The newest entry's `seq`, or 0" }
         default: { $ref: "#/components/responses/Error" }
@@ -1274,25 +1283,27 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [prefix, releases, others, moving, refused, refusals, secrets]
+                required: [prefix, releases, others, moving, refused, refusals, patchedSpaces, secrets]
                 properties:
                   prefix: { type: string }
                   releases:
                     type: array
                     items:
                       type: object
-                      required: [release, createdAt, percent, spaces, failures, programs]
+                      required: [release, createdAt, percent, spaces, patched, failures, programs]
                       properties:
                         release: { $ref: "#/components/schemas/Count" }
                         createdAt: { type: integer, format: int64, description: Milliseconds since 1970 }
                         percent: { type: number, description: The part of the spaces for which it is in force }
                         spaces: { $ref: "#/components/schemas/Count" }
-                        failures: { $ref: "#/components/schemas/Count" }
+                        patched: { type: integer, format: int64, description: Further spaces that have replaced or removed one of its programs }
+                        failures: { type: integer, format: int64, description: "Those that spaces got while they had it, and still have" }
                         programs: { type: object, additionalProperties: { type: string }, description: The hash of each source }
                   others: { type: integer, format: int64, description: The spaces that have none of them }
                   moving: { $ref: "#/components/schemas/Count" }
                   refused: { $ref: "#/components/schemas/Count" }
                   refusals: { type: array, maxItems: 20, items: { $ref: "#/components/schemas/RefusingSpace" } }
+                  patchedSpaces: { type: array, maxItems: 20, items: { type: string } }
                   secrets: { type: array, items: { type: string } }
         default: { $ref: "#/components/responses/Error" }
     post:

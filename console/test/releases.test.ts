@@ -41,4 +41,20 @@ test("it follows a rollout, with each release's spaces and failures, and names a
   await photograph(page, "releases");
   await region(page, "Releases of t-").getByRole("link", { name: "t-c" }).click();
   await page.waitForURL(/view=programs&space=t-c/);
+
+  await page.goBack();
+  await admin.rollback("t-", 1);
+  await eventually("the rollback", async () => (await shown()) === "2,,0,1 1,100%,3,0");
+  await admin.removeProgram("t-b", "p");
+  await sees(page, "Releases of t-", "2, and 1 patched", "t-b");
+  await cluster.client("outside").put("a", 1);
+  await rows.first().getByRole("link", { name: "1" }).click();
+  await sees(page, "Spaces", "t-a");
+  assert.equal(await page.getByLabel("Name prefix").inputValue(), "t-");
+  assert.equal(await region(page, "Spaces").getByText("outside").count(), 0);
+  await region(page, "Spaces").locator("tbody tr").first().getByRole("link", { name: "1" }).click();
+  await page.waitForURL(/view=failures&space=t-a/);
+
+  await page.getByRole("link", { name: "Cluster" }).click();
+  await sees(page, "History", "has joined");
 });

@@ -60,6 +60,9 @@ export interface PendingRequest {
   method: string;
   url: string;
   tries: number;
+  key: string | null;
+  /** One that is overdue may be waiting for this. */
+  limit: { name: string; perSecond: number | null; atOnce: number | null } | null;
 }
 
 export interface PendingTick {

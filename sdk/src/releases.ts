@@ -15,9 +15,11 @@ export interface InForce {
 
 export interface ListedRelease extends InForce {
   createdAt: number;
-  /** Those that run it now. */
+  /** Those that run all of its code now. */
   spaces: number;
-  /** What has failed in those spaces since they took it, and has not been retried or dismissed. */
+  /** Those that have taken it, and have since replaced or removed one of its programs. */
+  patched: number;
+  /** What failed in spaces while they had it, and has not been retried or dismissed. */
   failures: number;
   /** The hash of each one's source. */
   programs: Record<string, string>;
@@ -40,6 +42,8 @@ export interface Releases {
   refused: number;
   /** The first 20 by name. */
   refusals: RefusingSpace[];
+  /** The first 20 by name that a release counts as `patched`. */
+  patchedSpaces: string[];
   /** The names of the prefix's secrets. */
   secrets: string[];
 }

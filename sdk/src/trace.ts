@@ -19,9 +19,9 @@ export interface TraceHop {
   kind: "post" | "send" | "reply" | "change" | "schedule" | "hook" | "request" | null;
   /** `program/stream`, or a request's method and host. */
   to: string | null;
-  /** A `hidden` hop is in a space that the token is not for. A request that has ended is `done` if it got a status below 400. */
+  /** A `hidden` hop is in a space that the token is not for. A request that has ended is `done` if it has no error and got a status below 400. */
   status: "done" | "failed" | "pending" | "hidden" | "unknown";
-  /** An event's. For a request, see `attempts`. */
+  /** A request has one if it was given up or cancelled. Its statuses are in `attempts`. */
   error: EventError["code"] | null;
   attempt: number | null;
   /** The one that led its space. */

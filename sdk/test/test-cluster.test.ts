@@ -316,3 +316,40 @@ test("a send reaches a space whose first client has just been made", async (t) =
     assert.deepEqual(await notes(space), [["there", 0]]);
   }
 });
+
+test("a trace goes by the test's time alone, and names why a request was given up", async (t) => {
+  const { cluster, relay } = await start(t, { onRequest: () => new Response("busy", { status: 503 }) });
+  const admin = new Admin({ url: cluster.url, token: cluster.token });
+  await cluster.advance(HOUR);
+  const later = await relay.post("pass", [{ note: "later", delayMs: DAY }]);
+  const ask = await relay.post("ask", { url: "https://busy.test/", retry: { attempts: 2 } });
+  await cluster.advance(2 * DAY);
+
+  const { hops } = await admin.trace(later.id);
+  assert.deepEqual(
+    hops.map((it) => [it.startedAt, it.finishedAt, it.waits?.commitMs]),
+    [HOUR, HOUR + DAY].map((at) => [at, at, 0]),
+  );
+  const request = (await admin.trace(ask.id)).hops.find((it) => it.kind === "request") ?? assert.fail();
+  const [first, second] = request.attempts;
+  assert.deepEqual([request.status, request.error], ["failed", "undeliverable"]);
+  assert.deepEqual(first, { startedAt: HOUR, finishedAt: HOUR, status: 503 });
+  assert.ok(second && second.startedAt > HOUR && second.startedAt === request.finishedAt);
+});
+
+test("an advance waits for a rollout, but not for a space that refuses it", async (t) => {
+  const { cluster } = await start(t);
+  const admin = new Admin({ url: cluster.url, token: cluster.token });
+  const programs = (more: string) => ({
+    p: {
+      source: `import { program } from "tidewell"; export default program({ on: { go() {} }, ${more} });`,
+    },
+  });
+  await admin.release("t-", programs(""));
+  for (const space of ["t-a", "t-b"]) await cluster.client(space).program("p").call("go", null);
+  await admin.deploy("t-b", "p", { can: [] });
+  await admin.release("t-", programs('onChange: { "x/": () => {} }'));
+  await cluster.advance(0);
+  const { releases, moving, refused } = await admin.releases("t-");
+  assert.deepEqual([releases.map((it) => it.spaces), moving, refused], [[1, 1], 0, 1]);
+});

@@ -195,7 +195,7 @@ fn with_default_dir(command: clap::Command, dir: &'static Path) -> clap::Command
 
 /// A prefix of spaces replaces a default space, but must not widen one that was typed.
 fn with_one_scope(matches: ArgMatches) -> Result<ArgMatches, clap::Error> {
-    if let Some(("deploy" | "rollback" | "secrets" | "usage", options)) = matches.subcommand()
+    if let Some(("deploy" | "failures" | "rollback" | "secrets" | "usage", options)) = matches.subcommand()
         && ["space", "prefix"].iter().all(|id| options.value_source(id) == Some(ValueSource::CommandLine))
     {
         let message = "--prefix picks spaces, so give it or --space, and not both\n";

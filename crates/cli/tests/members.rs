@@ -382,9 +382,10 @@ fn the_history_tells_what_the_cluster_did_and_why_and_outlasts_a_restart_of_all_
                 |it: &Value| wanted.as_object().into_iter().flatten().all(|(name, value)| it[name] == *value);
             until(&wanted.to_string(), async || Ok(entries().await?.iter().any(is_it))).await
         };
-        tells(json!({ "kind": "joined", "node": joined })).await?;
+        tells(json!({ "kind": "joined", "node": joined, "what": format!("{joined} has joined") })).await?;
         tells(json!({ "kind": "move", "reason": "join", "to": [joined] })).await?;
-        tells(json!({ "kind": "move", "reason": "retirement", "from": [joined] })).await?;
+        tells(json!({ "kind": "move", "reason": "retirement", "why": "a store retires", "from": [joined] }))
+            .await?;
         tells(json!({ "kind": "retired", "node": joined })).await?;
         let before: Vec<Value> = entries().await?;
 

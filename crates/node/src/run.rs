@@ -139,7 +139,7 @@ impl Node {
         let info = options.info()?;
         let switchboard = Switchboard::new(info.id());
         let clock = Clock::start();
-        let traces = Traces::new(&options, &info, clock)?;
+        let traces = Traces::new(&options, &info, clock, fakes.as_ref().map(|it| it.time.clone()))?;
         Ok(Self { options, info, secrets, boot: rand::random(), clock, traces, switchboard, fakes, links })
     }
 

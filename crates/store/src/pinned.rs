@@ -63,4 +63,5 @@ enum Kind {
     Adopted(format::releases::Adopted),
     Kept(format::releases::Kept),
     Answers(tidewell_model::settings::Answers),
+    Stints(format::releases::Stints),
 }

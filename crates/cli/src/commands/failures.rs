@@ -1,6 +1,7 @@
 //! `tidewell failures`.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
@@ -9,12 +10,17 @@ use serde_json::value::RawValue;
 use tidewell_model::{Name, UnixMs};
 use ureq::http::Method;
 
-use super::connection::InSpace;
-use crate::client::{Client, Refusal, Request, fresh_key, plain_id};
+use super::connection::Connection;
+use super::pages;
+use crate::client::{Client, Refusal, Request, encode, fresh_key, plain_id};
 use crate::output;
 
+const SPACES_AT_ONCE: usize = 16;
+
 #[derive(clap::Args)]
-#[command(after_help = "Example: tidewell failures --space demo retry demo~17-9f2c41d07a")]
+#[command(
+    after_help = "Examples:\n  tidewell failures --space demo retry demo~17-9f2c41d07a\n  tidewell failures retry --all --prefix t-"
+)]
 pub struct Failures {
     /// What to do with the failures named [default: list them all]
     #[arg(requires = "which")]
@@ -35,8 +41,14 @@ pub struct Failures {
     /// cannot be read, although its `replyTo` then gets no reply
     #[arg(long, requires = "action")]
     force: bool,
+    /// The space to work in. In a project's folder, the project's by default
+    #[arg(long, short, env = "TIDEWELL_SPACE", required_unless_present = "prefix")]
+    space: Option<Name>,
+    /// With --all, every space whose name starts with this; '' for all
+    #[arg(long, requires = "all", conflicts_with_all = ["ids", "tenant"])]
+    prefix: Option<String>,
     #[command(flatten)]
-    place: InSpace,
+    connection: Connection,
 }
 
 fn code(text: &str) -> Result<String> {
@@ -49,6 +61,16 @@ enum Action {
     Retry,
     /// Forget it
     Dismiss,
+}
+
+impl Action {
+    /// The verb, and what has been done.
+    fn words(self) -> (&'static str, &'static str) {
+        match self {
+            Self::Retry => ("retry", "Queued again"),
+            Self::Dismiss => ("dismiss", "Dismissed"),
+        }
+    }
 }
 
 #[derive(Deserialize)]
@@ -77,6 +99,12 @@ struct Cleared {
     next: Option<String>,
 }
 
+#[derive(Default)]
+struct Totals {
+    done: AtomicU64,
+    skipped: AtomicU64,
+}
+
 #[derive(Deserialize)]
 struct Cause {
     parent: Option<String>,
@@ -85,33 +113,97 @@ struct Cause {
 
 impl Failures {
     pub fn run(self) -> Result<()> {
-        let client = self.place.connection.open()?;
-        match self.action {
-            Some(action) if self.all => self.clear(&client, action),
-            Some(action) => self.act_on_named(&client, action),
-            None => self.list(&client),
+        let client = self.connection.open()?;
+        match (self.action, &self.prefix) {
+            (Some(action), Some(prefix)) => self.clear_under(&client, action, prefix),
+            (Some(action), None) if self.all => {
+                let totals = Totals::default();
+                self.clear(&client, action, self.space()?, &totals)
+                    .with_context(|| format!("stopped after {} failures", totals.done.load(Relaxed)))?;
+                self.report(action, totals, None)
+            }
+            (Some(action), None) => self.act_on_named(&client, action),
+            (None, _) => self.list(&client),
         }
     }
 
-    fn clear(&self, client: &Client, action: Action) -> Result<()> {
-        let (verb, past) = match action {
-            Action::Retry => ("retry", "Queued again"),
-            Action::Dismiss => ("dismiss", "Dismissed"),
-        };
+    fn space(&self) -> Result<&Name> {
+        self.space.as_ref().context("give --space or --prefix")
+    }
+
+    fn clear(&self, client: &Client, action: Action, space: &Name, totals: &Totals) -> Result<()> {
         let (program, code) =
             (self.program.as_deref().unwrap_or_default(), self.code.as_deref().unwrap_or_default());
-        let (mut done, mut skipped, mut next) = (0, 0, Some(String::new()));
+        let (verb, mut next) = (action.words().0, Some(String::new()));
         while let Some(after) = next {
-            let path = format!("failures/{verb}?program={program}&code={code}&after={after}");
-            let reply = client.call(&self.place.request(Method::POST, path).key(fresh_key()));
-            let step: Cleared = reply.with_context(|| format!("stopped after {done} failures"))?.parse()?;
-            (done, skipped, next) = (done + step.done, skipped + step.skipped, step.next);
+            let path =
+                format!("/v1/spaces/{space}/failures/{verb}?program={program}&code={code}&after={after}");
+            let step: Cleared = client.call(&Request::new(Method::POST, path).key(fresh_key()))?.parse()?;
+            totals.done.fetch_add(step.done, Relaxed);
+            totals.skipped.fetch_add(step.skipped, Relaxed);
+            next = step.next;
         }
+        Ok(())
+    }
+
+    /// A space that fails holds up no other, unless the token is at fault or no node answers.
+    fn clear_under(&self, client: &Client, action: Action, prefix: &str) -> Result<()> {
+        #[derive(Deserialize)]
+        struct Listed {
+            name: Name,
+            failures: u64,
+            deleting: bool,
+        }
+        let (path, mut spaces) = (format!("/v1/spaces?prefix={}&failing=true&", encode(prefix)), Vec::new());
+        pages::for_each(client, (&path, "spaces"), |text| {
+            let Listed { name, failures, deleting } = serde_json::from_str(text.get())?;
+            spaces.extend((failures > 0 && !deleting).then_some(name));
+            Ok(())
+        })?;
+        let (totals, bar) = (Totals::default(), output::progress("Spaces:", Some(spaces.len())));
+        let (begun, finished, has_stopped) =
+            (AtomicUsize::new(0), AtomicUsize::new(0), AtomicBool::new(false));
+        let work = |client: Client| {
+            while let Some(space) =
+                spaces.get(begun.fetch_add(1, Relaxed)).filter(|_| !has_stopped.load(Relaxed))
+            {
+                match self.clear(&client, action, space, &totals) {
+                    Ok(()) => _ = finished.fetch_add(1, Relaxed),
+                    Err(error) => {
+                        bar.suspend(|| eprintln!("{space}: {}", output::printable(&format!("{error:#}"))));
+                        let is_general =
+                            error.downcast_ref().is_none_or(|it: &Refusal| it.code == "unauthorized");
+                        has_stopped.fetch_or(is_general, Relaxed);
+                    }
+                }
+                bar.inc(1);
+            }
+        };
+        std::thread::scope(|threads| {
+            for client in std::iter::repeat_n(client.clone(), SPACES_AT_ONCE) {
+                threads.spawn(|| work(client));
+            }
+        });
+        drop(bar);
+        let (finished, all) = (finished.into_inner(), spaces.len());
+        self.report(action, totals, Some(finished))?;
+        ensure!(finished == all, "{} of the {all} spaces with failures are not done", all - finished);
+        Ok(())
+    }
+
+    fn report(&self, action: Action, totals: Totals, spaces: Option<usize>) -> Result<()> {
+        let ((verb, past), done, skipped) =
+            (action.words(), totals.done.into_inner(), totals.skipped.into_inner());
+        if self.connection.json {
+            let mut shown = json!({ "done": done, "skipped": skipped });
+            spaces.inspect(|&count| shown["spaces"] = count.into());
+            return output::line(shown);
+        }
+        let place = spaces.map(|count| format!(". Spaces with failures: {count}")).unwrap_or_default();
         output::line(match skipped {
-            _ if self.place.connection.json => json!({ "done": done, "skipped": skipped }).to_string(),
-            0 => format!("{past}: {done}"),
+            0 => format!("{past}: {done}{place}"),
             _ => format!(
-                "{past}: {done}. Skipped, and still listed: {skipped}. To see why, {verb} one by its id."
+                "{past}: {done}{place}. Skipped, and still listed: {skipped}. To see why, {verb} one by its id."
             ),
         })
     }
@@ -143,15 +235,16 @@ impl Failures {
             Action::Dismiss if self.force => (Method::DELETE, "?force=true", "Dismissed"),
             Action::Dismiss => (Method::DELETE, "", "Dismissed"),
         };
-        let request = self.place.request(method, format!("failures/{id}{ending}")).key(fresh_key());
+        let request = Request::new(method, format!("/v1/spaces/{}/failures/{id}{ending}", self.space()?))
+            .key(fresh_key());
         let reply = client.call(&request).with_context(|| id.to_owned())?;
-        output::line(if self.place.connection.json { reply.text } else { format!("{done} {id}") })
+        output::line(if self.connection.json { reply.text } else { format!("{done} {id}") })
     }
 
     fn list(&self, client: &Client) -> Result<()> {
         let (mut next, mut has_any) = (Some(0), false);
         while let Some(after) = next {
-            let page = read_page(client, &self.place.space, after)?;
+            let page = read_page(client, self.space()?, after)?;
             let mut rows = Vec::new();
             for text in &page.failures {
                 let failure: Failure = serde_json::from_str(text.get())?;
@@ -161,14 +254,14 @@ impl Failures {
                     continue;
                 }
                 has_any = true;
-                if self.place.connection.json { output::line(text)? } else { rows.push(row(failure)) }
+                if self.connection.json { output::line(text)? } else { rows.push(row(failure)) }
             }
             output::table(rows)?;
             next = page.next;
         }
-        if !has_any && !self.place.connection.json {
+        if !has_any && !self.connection.json {
             let such = if self.program.is_some() || self.code.is_some() { "such " } else { "" };
-            eprintln!("{} has no {such}failures", self.place.space);
+            eprintln!("{} has no {such}failures", self.space()?);
         }
         Ok(())
     }

@@ -6,7 +6,7 @@ use anyhow::Result;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tidewell_model::UnixMs;
-use tidewell_model::cluster_history::{MOST_RECORDS_ASKED, Reason, RecordKind};
+use tidewell_model::cluster_history::MOST_RECORDS_ASKED;
 use ureq::http::Method;
 
 use super::connection::Connection;
@@ -33,12 +33,8 @@ struct Page {
 struct Entry {
     seq: u64,
     at: UnixMs,
-    kind: RecordKind,
-    reason: Option<Reason>,
-    shard: Option<String>,
-    node: Option<String>,
-    from: Vec<String>,
-    to: Vec<String>,
+    what: String,
+    why: Option<String>,
 }
 
 impl History {
@@ -59,59 +55,11 @@ impl History {
         if self.connection.json {
             return entries.iter().try_for_each(output::line);
         }
-        output::table(entries.iter().map(|it| Ok(parse(it)?.row())).collect::<Result<Vec<_>>>()?)
+        let row = |Entry { at, what, why, .. }| [output::time(at), what, why.unwrap_or_default()];
+        output::table(entries.iter().map(|it| parse(it).map(row)).collect::<Result<Vec<_>>>()?)
     }
 }
 
 fn parse(entry: &RawValue) -> Result<Entry> {
     Ok(serde_json::from_str(entry.get())?)
-}
-
-impl Entry {
-    fn row(self) -> [String; 4] {
-        let (from, to) = (self.from.join(", "), self.to.join(", "));
-        let what = match self.kind {
-            RecordKind::Handover => format!("is handed from {from} to {to}"),
-            RecordKind::Move if from.is_empty() && to.is_empty() => "keeps its copies".into(),
-            RecordKind::Move if from.is_empty() => format!("gets a copy on {to}"),
-            RecordKind::Move if to.is_empty() => format!("drops its copy on {from}"),
-            RecordKind::Move => format!("moves from {from} to {to}"),
-            RecordKind::Split => "is split".into(),
-            RecordKind::Leader => format!("is led by {to} in place of {from}"),
-            RecordKind::Joined => "has joined".into(),
-            RecordKind::Restarted => "has restarted".into(),
-            RecordKind::Down => "is down".into(),
-            RecordKind::Back => "is back".into(),
-            RecordKind::Stalled => "stalls".into(),
-            RecordKind::Retired => "is retired".into(),
-        };
-        let subject = match self.shard.as_deref() {
-            Some("control") => "control group".into(),
-            Some(shard) => format!("shard {shard}"),
-            None => self.node.unwrap_or_default(),
-        };
-        [output::time(self.at), subject, what, self.reason.map_or("", explain).into()]
-    }
-}
-
-fn explain(reason: Reason) -> &'static str {
-    match reason {
-        Reason::Loss => "a copy is lost",
-        Reason::Stuck => "a copy does not catch up",
-        Reason::Retirement => "a store retires",
-        Reason::Control => "the control group needs it",
-        Reason::Return => "the lost copy is back",
-        Reason::Surplus => "it has a copy too many",
-        Reason::Disk => "the disk is full or slow",
-        Reason::Waiting => "queues wait",
-        Reason::Overload => "queues have waited for minutes",
-        Reason::Size => "it is too large",
-        Reason::Growth => "the cluster needs more shards",
-        Reason::Zone => "its copies share a zone or a machine",
-        Reason::Team => "its copies belong in one team",
-        Reason::Join => "a store lacks its share of copies",
-        Reason::Share => "a store leads less than its share",
-        Reason::Election => "the leader failed or resigned",
-        Reason::Stop => "the leader's node stops",
-    }
 }

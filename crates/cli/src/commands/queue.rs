@@ -34,35 +34,57 @@ enum Kind {
 impl Queue {
     pub fn run(self) -> Result<()> {
         let client = self.place.connection.open()?;
-        let (field, headings, fields) = match self.kind {
-            None => return self.summarize(&client),
-            Some(Kind::Timers) => ("timers", ["TO", "KEY", "PAYLOAD"], ["to", "key", "payload"]),
-            Some(Kind::Requests) => ("requests", ["METHOD", "URL", "TRIES"], ["method", "url", "tries"]),
-            Some(Kind::Schedules) if !self.cancel.is_empty() => {
+        match (self.kind, self.cancel.is_empty()) {
+            (None, _) => self.summarize(&client),
+            (Some(Kind::Timers), true) => self.list_timers(&client),
+            (Some(Kind::Requests), true) => self.list_requests(&client),
+            (Some(Kind::Schedules), true) => self.list_schedules(&client),
+            (Some(Kind::Timers), false) => {
+                self.cancel.iter().try_for_each(|id| self.cancel(&client, "timers", id))
+            }
+            (Some(Kind::Requests), false) => {
+                self.cancel.iter().try_for_each(|id| self.cancel(&client, "requests", id))
+            }
+            (Some(Kind::Schedules), false) => {
                 bail!("a tick cannot be cancelled: pause its program, or deploy that without the schedule")
             }
-            Some(Kind::Schedules) => return self.list_schedules(&client),
-        };
-        if !self.cancel.is_empty() {
-            return self.cancel.iter().try_for_each(|id| self.cancel(&client, field, id));
         }
+    }
+
+    fn list<const N: usize>(
+        &self,
+        client: &Client,
+        field: &str,
+        headings: [&str; N],
+        row: impl Fn(&Value) -> [String; N],
+    ) -> Result<()> {
         let path = format!("/v1/spaces/{}/{field}?", self.place.space);
-        let headings = ["ID", "DUE", "PROGRAM", headings[0], headings[1], headings[2]];
-        pages::print(&client, (&path, field), self.place.connection.json, headings, |item| {
-            let [first, second, third] = fields.map(|field| cell(&item[field]));
-            let due = output::time(item["dueAt"].as_u64().unwrap_or_default());
-            let due = if item["cancelInDoubt"] == true { format!("{due} (cancel in doubt)") } else { due };
-            [cell(&item["id"]), due, cell(&item["program"]), first, second, third]
+        pages::print(client, (&path, field), self.place.connection.json, headings, row)
+    }
+
+    fn list_timers(&self, client: &Client) -> Result<()> {
+        self.list(client, "timers", ["ID", "DUE", "PROGRAM", "TO", "KEY", "PAYLOAD"], |item| {
+            let [id, program, to, key, payload] =
+                ["id", "program", "to", "key", "payload"].map(|it| cell(&item[it]));
+            let doubt = if item["cancelInDoubt"] == true { " (cancel in doubt)" } else { "" };
+            [id, due(item) + doubt, program, to, key, payload]
+        })
+    }
+
+    fn list_requests(&self, client: &Client) -> Result<()> {
+        let headings = ["ID", "DUE", "PROGRAM", "METHOD", "URL", "TRIES", "KEY", "LIMIT"];
+        self.list(client, "requests", headings, |item| {
+            let [id, program, method, url, tries, key] =
+                ["id", "program", "method", "url", "tries", "key"].map(|it| cell(&item[it]));
+            [id, due(item), program, method, url, tries, key, limit(&item["limit"])]
         })
     }
 
     fn list_schedules(&self, client: &Client) -> Result<()> {
-        let path = format!("/v1/spaces/{}/schedules?", self.place.space);
-        let headings = ["DUE", "PROGRAM", "STREAM", "CRON", "ZONE"];
-        pages::print(client, (&path, "schedules"), self.place.connection.json, headings, |item| {
+        self.list(client, "schedules", ["DUE", "PROGRAM", "STREAM", "CRON", "ZONE"], |item| {
             let [program, stream, cron, zone] =
                 ["program", "stream", "cron", "timeZone"].map(|field| cell(&item[field]));
-            [output::time(item["dueAt"].as_u64().unwrap_or_default()), program, stream, cron, zone]
+            [due(item), program, stream, cron, zone]
         })
     }
 
@@ -93,4 +115,15 @@ impl Queue {
         rows.push(["requests".into(), cell(&queue["httpRequests"]), String::new()]);
         output::table(rows)
     }
+}
+
+fn due(item: &Value) -> String {
+    output::time(item["dueAt"].as_u64().unwrap_or_default())
+}
+
+fn limit(limit: &Value) -> String {
+    let bounds = [("perSecond", "a second"), ("atOnce", "at once")].map(|(field, unit)| {
+        limit[field].as_f64().map(|it| format!(", {} {unit}", (it * 1e4).round() / 1e4))
+    });
+    cell(&limit["name"]) + &String::from_iter(bounds.into_iter().flatten())
 }

@@ -32,12 +32,14 @@ pub struct Releases {
 }
 
 #[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
 struct Progress {
     releases: Vec<Release>,
     others: u64,
     moving: u64,
     refused: u64,
     refusals: Vec<Refused>,
+    patched_spaces: Vec<String>,
     secrets: Vec<String>,
 }
 
@@ -48,6 +50,7 @@ struct Release {
     percent: f64,
     created_at: UnixMs,
     spaces: u64,
+    patched: u64,
     failures: u64,
     programs: BTreeMap<String, String>,
 }
@@ -141,7 +144,7 @@ fn print_prefixes(Prefixes { prefixes }: Prefixes) -> Result<()> {
 
 impl Progress {
     fn print(self, prefix: &str) -> Result<()> {
-        let row = |Release { release, percent, created_at, spaces, failures, programs }: &Release| {
+        let row = |Release { release, percent, created_at, spaces, failures, programs, .. }: &Release| {
             let share = if *percent > 0.0 { format!("{percent}%") } else { String::new() };
             let [release, spaces, failures] = [release, spaces, failures].map(u64::to_string);
             [release, share, spaces, failures, programs.len().to_string(), output::time(*created_at)]
@@ -156,6 +159,11 @@ impl Progress {
             [("Still moving", self.moving), ("Refused", self.refused), ("With none of these", self.others)];
         for (what, count) in counts.into_iter().filter(|it| it.1 > 0) {
             output::line(format!("{what}: {}", spaces(count)))?;
+        }
+        if let patched @ 1.. = self.releases.iter().map(|it| it.patched).sum() {
+            let more = if patched > self.patched_spaces.len() as u64 { ", …" } else { "" };
+            let (count, names) = (spaces(patched), self.patched_spaces.join(", "));
+            output::line(format!("With a program replaced or removed since: {count} ({names}{more})"))?;
         }
         if !self.secrets.is_empty() {
             output::line(format!("Secrets: {}", self.secrets.join(", ")))?;
@@ -232,7 +240,7 @@ impl Rollout<'_> {
 
     fn ask(&self, client: &Client, path: &str, after: Option<&str>, what: impl Serialize) -> Result<String> {
         let body = serde_json::to_vec(&Wish { prefix: self.prefix, dry_run: self.dry_run, after, what })?;
-        Ok(client.call(&Request::new(Method::POST, path).body(body).key(fresh_key()))?.text)
+        Ok(client.call(&Request::new(Method::POST, path).body(body).write_unless(self.dry_run))?.text)
     }
 
     fn carry_out(&self, client: &Client, mut ask: impl FnMut(Option<&str>) -> Result<String>) -> Result<()> {

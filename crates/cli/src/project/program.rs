@@ -92,7 +92,7 @@ pub fn send_together(client: &Client, batch: &Batch<'_>, dry_run: bool) -> Resul
         };
         let request = Request::new(Method::PUT, format!("/v1/spaces/{}/programs", programs[0].space));
         let wish = serde_json::to_vec(&Wish { programs: batch.bodies(body), dry_run })?;
-        let reply = match client.call(&request.key(fresh_key()).body(wish)) {
+        let reply = match client.call(&request.write_unless(dry_run).body(wish)) {
             // Someone has changed one since it was read.
             Err(error) if is_refusal(&error, "version_mismatch") => continue,
             reply => reply?,

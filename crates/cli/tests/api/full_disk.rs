@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use tidewell_lab::local::{LocalCluster, Options};
 
-use crate::releases::{project, release, roll_back, tenant};
-use crate::support::{COUNTER, Space, assert_contains, eventually, options};
+use crate::releases::{project, release, roll_back, tenant, write_project};
+use crate::shell::Shell;
+use crate::support::{COUNTER, Space, assert_contains, eventually, options, stderr};
 
 fn restart_with(space: Space, node: &str, change: impl FnOnce(&mut Vec<String>)) -> Space {
     let name = space.name.clone();
@@ -87,7 +88,7 @@ fn a_store_whose_log_has_found_no_room_comes_back_by_itself() {
 }
 
 #[test]
-fn a_full_disk_refuses_no_rollback() {
+fn a_full_disk_refuses_no_rollback_and_a_dry_run_names_it() {
     let mut home = Space::once_ready(LocalCluster::start(Options { stores: 1, ..options("") }).unwrap(), "t");
     tenant(&home, "a").put("kept", 1);
     release(&home, project(1));
@@ -95,6 +96,12 @@ fn a_full_disk_refuses_no_rollback() {
     let node = home.cluster.nodes[0].name.clone();
     home = restart_with(home, &node, |command| command.push("--disk-reserve=1000PB".into()));
     eventually("a refusal", || (tenant(&home, "a").send("PUT docs/new", 1).status == 429).then_some(()));
+    let shell = Shell { space: home.clone(), folder: tempfile::tempdir().unwrap() };
+    write_project(&shell, project(3));
+    for line in ["deploy --dry-run --prefix t-", "deploy --dry-run"] {
+        let said = stderr(&shell.run(line));
+        assert!(said.contains("nearly full") && !said.contains("no final answer"), "{said}");
+    }
     roll_back(&home, 1);
     assert_contains(&tenant(&home, "a").get("programs/q").is(200)["source"], "=> 1 ");
 }

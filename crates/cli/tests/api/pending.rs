@@ -74,3 +74,17 @@ fn a_cancelled_timer_is_answered_with_an_error() {
     let reply = space.wait_for_items("replies", 1)[0].take();
     assert_eq!(json!([reply["context"], reply["error"]["code"]]), json!([7, "undeliverable"]));
 }
+
+#[test]
+fn a_listed_request_has_its_key_and_the_limit_that_it_waits_for() {
+    let server = Server::start(vec!["503 Busy".into()]);
+    let shell = Shell { space: caller_on(cluster_that_may_reach(&server)), folder: TempDir::new().unwrap() };
+    let limit = json!({ "name": "mail", "perSecond": 0.25, "atOnce": 2 });
+    let call =
+        format!("on: {{ call(ctx, url) {{ ctx.request(url, {{ key: 'order-7', limit: {limit} }}) }} }}");
+    shell.space.deploy("p", &call);
+    shell.space.run("call", json!(server.url()));
+    let request = shell.json("queue requests");
+    assert_eq!((&request["key"], &request["limit"]), (&json!("order-7"), &limit));
+    assert_contains(shell.prints("queue requests"), "order-7  mail, 0.25 a second, 2 at once");
+}

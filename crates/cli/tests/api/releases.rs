@@ -77,7 +77,7 @@ pub fn version(space: &Space) -> u64 {
     seen[0].as_u64().unwrap()
 }
 
-fn write_project(shell: &Shell, programs: Value) {
+pub fn write_project(shell: &Shell, programs: Value) {
     let mut programs = programs.as_object().unwrap().clone();
     for (name, program) in &mut programs {
         let file = format!("{}.ts", name.replace('/', "-"));
@@ -108,7 +108,7 @@ fn the_commands_try_a_release_on_a_few_spaces_widen_it_count_its_failures_and_ta
     let listed = shell.json(&format!("releases {prefix}"))["releases"].take();
     assert_eq!(each(&listed, "percent"), json!([30, 70]));
     assert_eq!(each(&listed, "spaces"), json!([few.len(), 40 - few.len()]));
-    assert_eq!(each(&listed, "failures"), json!([1, 40 - more.len()]));
+    assert_eq!(each(&listed, "failures"), json!([1, 40]));
     assert_contains(shell.prints(&format!("releases {prefix}")), "30%");
     assert_contains(shell.prints("releases"), "2 (30%), 1 (70%)");
 
@@ -149,6 +149,66 @@ fn a_release_that_is_given_again_undoes_a_spaces_changes_to_it_but_replaces_no_p
     let unfit = home.command(&["deploy", "--prefix", &prefix_of(home), "--percent", "NaN"]).output().unwrap();
     assert_contains(stderr(&unfit), "from 0.01 to 100");
     home.delete("/v1/releases?prefix=mistyped").fails(404, "not_found");
+}
+
+#[test]
+fn a_space_that_has_replaced_or_removed_a_program_is_counted_apart_until_it_has_the_code_again() {
+    let shell = Shell::new();
+    let (home, spaces) = (&shell.space, tenants(&shell.space, 4));
+    release(home, project(1));
+    let counts = || {
+        let all = progress(home);
+        json!([all["releases"][0]["spaces"], all["releases"][0]["patched"], all["patchedSpaces"]])
+    };
+    spaces[0].send("PUT programs/p", project(9)["p"].take()).is(200);
+    spaces[1].delete("programs/q").is(200);
+    spaces[2].send("PUT programs/p", json!({ "config": { "own": 1 } })).is(200);
+    spaces[2].deploy("extra", "on: { own() {} }");
+    assert_eq!(counts(), json!([2, 2, [spaces[0].name, spaces[1].name]]));
+    let listed = shell.prints(&format!("releases --prefix {}", prefix_of(home)));
+    assert_contains(listed, &format!("2 spaces ({}, {})", spaces[0].name, spaces[1].name));
+
+    spaces[0].send("PUT programs/p", project(1)["p"].take()).is(200);
+    let from = spaces[3].get("programs/q").is(200)["code"].take();
+    spaces[3].send("POST upgrade", json!({ "from": from, "source": project(9)["q"]["source"] })).is(200);
+    assert_eq!(counts(), json!([2, 2, [spaces[1].name, spaces[3].name]]));
+    roll_back(home, 1);
+    assert_eq!(counts(), json!([4, 0, []]));
+}
+
+#[test]
+fn a_release_keeps_its_failures_through_a_rollback_until_one_command_clears_them_in_all_spaces() {
+    let shell = Shell::new();
+    let (home, spaces, outsider) = (&shell.space, tenants(&shell.space, 30), Space::new());
+    let fail = |space: &Space| space.post("fail", 0).is(422)["id"].take();
+    let counts = || each(&progress(home)["releases"], "failures");
+    for space in [&spaces[0], &outsider] {
+        space.send("PUT programs/p", project(0)["p"].take()).is(200);
+        fail(space);
+    }
+    release(home, project(1));
+    let of_first = [0, 0].map(|at| fail(&spaces[at]));
+    release(home, project(2));
+    let of_second = Vec::from_iter(spaces.iter().map(fail));
+    assert_eq!(counts(), json!([30, 2]));
+    roll_back(home, 1);
+    fail(&spaces[0]);
+    assert_eq!(counts(), json!([30, 3]));
+    for (id, left) in [(&of_second[0], [29, 3]), (&of_first[1], [29, 2])] {
+        spaces[0].delete(&format!("failures/{}", id.as_str().unwrap())).is(200);
+        assert_eq!(counts(), json!(left));
+    }
+
+    let all = |verb: &str| shell.json(&format!("failures {verb} --all --prefix {}", prefix_of(home)));
+    assert_eq!(all("retry --program q"), json!({ "done": 0, "skipped": 0, "spaces": 30 }));
+    assert_eq!(all("retry")["done"], 32);
+    spaces.iter().for_each(Space::wait_until_drained);
+    assert_eq!(counts(), json!([0, 32]), "they have failed again, under the first release");
+    assert_eq!((all("dismiss")["done"].take(), counts()), (json!(32), json!([0, 0])));
+    outsider.wait_for_failures(1);
+    for wrong in ["--prefix t-", "retry a~1-0 --prefix t-", "retry --all --prefix t- --space a"] {
+        assert_eq!(shell.run(&format!("failures {wrong}")).status.code(), Some(2), "{wrong}");
+    }
 }
 
 #[test]
@@ -444,7 +504,8 @@ fn a_prefixs_secret_serves_spaces_without_their_own_and_is_in_no_file() {
     assert_eq!(progress(&home)["secrets"], json!(["api"]));
     assert_eq!(crate::secrets::files_with("hunter2", &home.cluster.dir), "");
     let (backup, stranger) = (back_up(&home), new_space());
-    assert_contains(stderr(&run(&stranger, "restore --from", backup.path())), "--old-secret-file");
+    let said = stderr(&run(&stranger, "restore --from", backup.path()));
+    assert!(said.contains("--old-secret-file") && !said.contains(".releases"), "{said}");
     stdout(&run(&stranger, "restore --accept-lost-secrets --from", backup.path()));
     stdout(&home.command(&["secrets", "delete", "api", "--prefix", "t-"]).output().unwrap());
     tenant(&home, "any").post("call", json!(server.url()));

@@ -227,6 +227,7 @@ fn a_request_is_pending_between_its_attempts_and_so_is_an_event_that_waits() {
         statuses.len() == 4 && statuses.iter().all(|(is_request, has_failed)| is_request == has_failed),
         "{hops:?}"
     );
+    assert_eq!(hops.iter().find(|it| it["kind"] == "request").unwrap()["error"], "undeliverable");
 }
 
 #[test]

@@ -3,13 +3,16 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tidewell_lab::chaos::until;
 use tidewell_lab::client::{Client, Method, Request};
 use tidewell_lab::local::{LocalCluster, Options};
+use tidewell_model::Name;
 use tidewell_model::cluster::Role;
+use tidewell_model::ids::hash_of_name;
 
 use crate::fenced::{find_space, put, recover, salvage};
 use crate::{await_exit, await_ready, client_of, start};
@@ -194,6 +197,59 @@ fn giving_up_outlasts_surveys_that_miss_the_leader_of_the_new_shard() -> Result<
     ensure!(output.stdout.starts_with(b"Given up, and begun again: shard 5."));
     ensure!(questions.try_iter().count() == count, "the command did not wait for the shard to begin");
     node.join().expect("it does not panic")
+}
+
+#[tokio::test]
+async fn a_release_whose_code_was_given_up_fails_clearly_until_it_is_deployed_again() -> Result<()> {
+    let mut cluster = start(7, &[]).await?;
+    let client = client_of(&cluster, "node-1")?;
+    until("the shards to spread", async || Ok(client.cluster().await?.is_settled())).await?;
+    let source = "import { program } from 'tidewell'; export default program({ on: { go: () => 'ran' } });";
+    let wish = json!({ "prefix": "t-", "programs": { "p": { "source": source } } });
+    let release = Request::new(Method::POST, "/v1/releases").json(&wish);
+    client.call::<Value>(&release).await?;
+    // The shard of the nearest hash is as good as certain to have the library, whose name no client can give.
+    let (library, names) = (Name::library().space_hash(), (0..100_000).map(|it| format!("t-{it}")));
+    let neighbour = names.clone().min_by_key(|it| hash_of_name(it).abs_diff(library)).context("no names")?;
+    let (lost, mut others) = (client.status(&neighbour).await?.replicas, names.take(500));
+    let space = loop {
+        let name = others.next().context("all shards have the same stores")?;
+        if client.status(&name).await?.replicas.iter().all(|it| !lost.contains(it)) {
+            break name;
+        }
+    };
+    put(&client, &space, "kept").await?;
+
+    lost.iter().try_for_each(|store| cluster.kill(store))?;
+    let survivor = cluster.nodes.iter().find(|it| !lost.contains(&it.name)).context("none is left")?;
+    let client = client_of(&cluster, &survivor.name)?;
+    give_up(&cluster, &lost, &recover_without_control(&client, &lost).await?).await?;
+    // Executors that have the code would go on running it.
+    for node in Vec::from_iter(cluster.nodes.iter().map(|it| it.name.clone()).filter(|it| !lost.contains(it)))
+    {
+        cluster.kill(&node)?;
+        cluster.restart(&node)?;
+        await_ready(&cluster, &node).await?;
+    }
+    let go = async |space: &str, key: &str| {
+        let tenant = tenant_of(&client, space).await?.to_string();
+        let post = Request::event(space, "p", "go")
+            .header("tidewell-tenant", tenant)
+            .body("0")
+            .key(key)
+            .wait(Duration::from_secs(60));
+        client.send_retrying(&post).await?.json::<Value>()
+    };
+    let failed = go(&space, "first").await?;
+    ensure!(failed["error"]["code"] == "load_failed", "{failed}");
+    ensure!(client.get(&space, "note").await? == "kept");
+
+    ensure!(client.call::<Value>(&release).await?["release"] == 2);
+    for space in [&space, &neighbour] {
+        let answer = go(space, "second").await?;
+        ensure!(answer["result"] == "ran", "{answer}");
+    }
+    Ok(())
 }
 
 #[tokio::test]

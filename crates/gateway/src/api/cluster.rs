@@ -9,7 +9,7 @@ use tidewell_model::cluster::{self, CONTROL_GROUP, ClusterStatus, Liveness, Node
 use tidewell_model::cluster_history::Record;
 use tidewell_model::{ApiError, ErrorCode, Name};
 
-use super::{Answer, ok, secret_change};
+use super::{Answer, history_words, ok, secret_change};
 use crate::Gateway;
 use crate::auth::Claims;
 use crate::calls::{PATIENCE, unavailable, wrong_response};
@@ -115,9 +115,14 @@ pub async fn history(gateway: &Gateway, claims: &Claims, query: &str) -> Answer 
     let cluster::Answer::History(page) = ask(gateway, Question::History { after, limit }).await? else {
         return Err(wrong_response());
     };
-    let show = |Record { seq, at, kind, reason, shard, node, from, to }| {
+    let show = |record: Record| {
+        let (what, why) = (history_words::what(&record), record.reason.map(history_words::why));
+        let Record { seq, at, kind, reason, shard, node, from, to } = record;
         let shard = shard.map(|it| if it == CONTROL_GROUP { "control".into() } else { it.to_string() });
-        json!({ "seq": seq, "at": at, "kind": kind, "reason": reason, "shard": shard, "node": node, "from": from, "to": to })
+        json!({
+            "seq": seq, "at": at, "kind": kind, "reason": reason, "shard": shard, "node": node, "from": from, "to": to,
+            "what": what, "why": why,
+        })
     };
     let next = page.records.last().map(|it| it.seq).filter(|&seq| seq < page.last);
     let entries = Vec::from_iter(page.records.into_iter().map(show));

@@ -12,6 +12,7 @@ mod events;
 mod faults;
 mod graph;
 mod handshake;
+mod history_words;
 mod hooks;
 mod issuers;
 mod operations;

@@ -4,6 +4,7 @@ use std::str::FromStr;
 
 use serde::Serialize;
 use tidewell_model::backlog::{Pending, PendingEffect, PendingKind};
+use tidewell_model::outbox::Limit;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::schedule::Schedule;
 use tidewell_model::{Json, Name, Text, UnixMs};
@@ -49,6 +50,8 @@ enum Shown<'a> {
         method: &'a str,
         url: &'a str,
         tries: u32,
+        key: Option<&'a Text>,
+        limit: Option<ShownLimit<'a>>,
     },
     Tick {
         due_at: UnixMs,
@@ -56,6 +59,19 @@ enum Shown<'a> {
         #[serde(flatten)]
         schedule: &'a Schedule,
     },
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+struct ShownLimit<'a> {
+    name: &'a Text,
+    per_second: Option<f64>,
+    at_once: Option<u32>,
+}
+
+fn show_limit(Limit { name, rate, at_once }: &Limit) -> ShownLimit<'_> {
+    let per_second = rate.map(|it| f64::from(it.count) * 1e3 / it.window as f64);
+    ShownLimit { name, per_second, at_once: *at_once }
 }
 
 fn show(pending: &Pending) -> Shown<'_> {
@@ -71,8 +87,19 @@ fn show(pending: &Pending) -> Shown<'_> {
             cancel_in_doubt: *cancel_in_doubt,
         },
         PendingEffect::Tick(schedule) => Shown::Tick { due_at, program, schedule },
-        PendingEffect::Request { id, method, url, tries } => {
-            Shown::Request { id: id.to_string(), due_at, program, method, url, tries: *tries }
+        PendingEffect::Request { id, method, url, tries } => Shown::Request {
+            id: id.to_string(),
+            due_at,
+            program,
+            method,
+            url,
+            tries: *tries,
+            key: None,
+            limit: None,
+        },
+        PendingEffect::RequestWithPolicy { id, method, url, tries, key, limit } => {
+            let (key, limit) = (key.as_ref(), limit.as_ref().map(show_limit));
+            Shown::Request { id: id.to_string(), due_at, program, method, url, tries: *tries, key, limit }
         }
     }
 }

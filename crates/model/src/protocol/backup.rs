@@ -185,8 +185,16 @@ pub enum Restoring {
 pub const VALUES_ARE_CATCHING_UP: &str =
     "triggers cannot be skipped while derived values catch up with other writes";
 
+/// What an error calls it. No user knows the library's name.
+pub fn in_words(space: &Name) -> String {
+    match *space == Name::library() {
+        true => "the record of releases, feeds and issuers".into(),
+        false => format!("the space {space:?}"),
+    }
+}
+
 pub fn being_restored(space: &Name) -> ApiError {
-    let message = format!("the space {space:?} is being restored; if that was interrupted, run it again");
+    let message = format!("{} is being restored; if that was interrupted, run it again", in_words(space));
     ApiError::new(ErrorCode::Unavailable, message)
 }
 

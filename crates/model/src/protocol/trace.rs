@@ -61,8 +61,8 @@ pub enum Fact {
     },
     Requested,
     Attempted(Attempt),
-    /// The request gets no further attempt.
-    Settled,
+    /// The request gets no further attempt. It has an error if it is given up or cancelled.
+    Settled(Option<EventErrorCode>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -186,6 +186,11 @@ impl Step {
 
     pub fn cause(&self) -> Cause {
         self.cause.clone().whole(self.id.origin())
+    }
+
+    /// When its leader had made it, before the commit.
+    pub fn judged_at(&self) -> UnixMs {
+        self.at + if let Fact::Ran(run) = &self.fact { run.judged_after } else { 0 }
     }
 
     /// The [`tag_of`] its chain's first event.

@@ -91,4 +91,13 @@ pub enum PendingEffect {
         tries: u32,
     },
     Tick(crate::schedule::Schedule),
+    /// One with a key or a limit. From version 6.
+    RequestWithPolicy {
+        id: EventId,
+        method: Text,
+        url: String,
+        tries: u32,
+        key: Option<Text>,
+        limit: Option<crate::outbox::Limit>,
+    },
 }

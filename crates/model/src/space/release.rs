@@ -17,8 +17,8 @@ use crate::{ApiError, CodeHash, ErrorCode, Name, SpaceHash, Text, UnixMs, ids};
 
 /// Of each prefix.
 pub const KEPT_RELEASES: u64 = 100;
-/// Of the spaces that cannot take a release, so many are named.
-pub const NAMED_REFUSALS: usize = 20;
+/// Of the spaces that cannot take a release, and of those that have patched it, so many are named.
+pub const NAMED_SPACES: usize = 20;
 /// Why a release has to be added again.
 pub const CODE_WAS_SWEPT: &str = "another release has been added meanwhile";
 
@@ -222,15 +222,24 @@ pub struct Stranded {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counts {
+    /// Those that run all of its code.
     pub spaces: u64,
-    /// Those that the spaces have got since they took the release, and still have.
+    /// Those that have taken it, and have since replaced or removed one of its programs.
+    pub patched: u64,
+    /// Those that spaces got while they had the release, and still have.
     pub failures: u64,
+}
+
+impl Counts {
+    pub fn is_in_use(&self) -> bool {
+        self.spaces + self.patched > 0
+    }
 }
 
 /// How far the spaces under a prefix have got.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
-    /// By the number of the prefix's release that they have.
+    /// By the number of the prefix's release that they have, or have failures of.
     pub releases: BTreeMap<u64, Counts>,
     /// Those that have none of them.
     pub others: u64,
@@ -241,21 +250,33 @@ pub struct Tally {
     pub refused: u64,
     /// The first by name that have been refused, for good or for now, and why.
     pub refusals: BTreeMap<Name, String>,
+    /// The first by name that are counted as patched.
+    pub patched: BTreeSet<Name>,
 }
 
 impl Tally {
     pub fn note_refusal(&mut self, space: Name, reason: String) {
         self.refusals.insert(space, reason);
-        if self.refusals.len() > NAMED_REFUSALS {
+        if self.refusals.len() > NAMED_SPACES {
             self.refusals.pop_last();
         }
     }
 
-    pub fn and(mut self, other: Self) -> Self {
-        for (number, Counts { spaces, failures }) in other.releases {
-            let counts = self.releases.entry(number).or_default();
-            *counts = Counts { spaces: counts.spaces + spaces, failures: counts.failures + failures };
+    pub fn note_patched(&mut self, space: Name) {
+        self.patched.insert(space);
+        if self.patched.len() > NAMED_SPACES {
+            self.patched.pop_last();
         }
+    }
+
+    pub fn and(mut self, other: Self) -> Self {
+        for (number, Counts { spaces, patched, failures }) in other.releases {
+            let counts = self.releases.entry(number).or_default();
+            counts.spaces += spaces;
+            counts.patched += patched;
+            counts.failures += failures;
+        }
+        other.patched.into_iter().for_each(|space| self.note_patched(space));
         other.refusals.into_iter().for_each(|(space, reason)| self.note_refusal(space, reason));
         Self {
             others: self.others + other.others,

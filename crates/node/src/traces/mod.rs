@@ -23,6 +23,7 @@ use self::ids::Sampler;
 pub(crate) use self::ring::Ring;
 use crate::clock::Clock;
 use crate::stop::Stop;
+use crate::test_engine::FakeTime;
 
 /// Of `--memory`.
 const USUAL_SHARE: u64 = 32;
@@ -106,14 +107,21 @@ pub(crate) struct Traces {
     pub ring: Arc<Ring>,
     pub detail: Detail,
     clock: Clock,
+    /// In a test engine, all notes go by this.
+    fake_time: Option<Arc<FakeTime>>,
     exporter: Option<Arc<Exporter>>,
     attempts: AttemptMetrics,
 }
 
 impl Traces {
-    pub fn new(options: &crate::Options, info: &NodeInfo, clock: Clock) -> anyhow::Result<Arc<Self>> {
+    pub fn new(
+        options: &crate::Options,
+        info: &NodeInfo,
+        clock: Clock,
+        fake_time: Option<Arc<FakeTime>>,
+    ) -> anyhow::Result<Arc<Self>> {
         let (own, bytes) = (&options.traces, options.traces.bytes(options.memory));
-        let ring = Arc::new(Ring::new(info.id(), bytes));
+        let ring = Arc::new(Ring::new(info.id(), bytes, fake_time.is_some()));
         let exporter = own.otlp.as_ref().map(|url| {
             ensure!(
                 bytes as u64 >= LEAST_FOR_EXPORT.as_u64(),
@@ -128,7 +136,7 @@ impl Traces {
             (None, 0) => Detail::None,
             (None, _) => Detail::Steps,
         };
-        Ok(Arc::new(Self { ring, detail, clock, exporter, attempts: AttemptMetrics::default() }))
+        Ok(Arc::new(Self { ring, detail, clock, fake_time, exporter, attempts: AttemptMetrics::default() }))
     }
 
     pub fn start(&self, stop: &Stop) -> std::io::Result<()> {
@@ -148,7 +156,9 @@ impl Traces {
     }
 
     /// For one that has just ended.
-    pub fn note(&self, step: Step) {
+    pub fn note(&self, mut step: Step) {
+        // The test's time stands still during a post or an attempt.
+        step.at = self.fake_time.as_ref().map_or(step.at, |time| time.wall());
         if self.detail != Detail::None {
             let mut notes = Notes::default();
             notes.push(&Note::Step(step));

@@ -15,6 +15,8 @@ const CHUNK_WEIGHT: usize = 128;
 pub(crate) struct Ring {
     node: NodeId,
     most_bytes: usize,
+    /// That may have moved on by the time of a commit, which takes none of it.
+    has_fake_time: bool,
     state: Mutex<State>,
 }
 
@@ -75,8 +77,8 @@ impl State {
 }
 
 impl Ring {
-    pub fn new(node: NodeId, most_bytes: usize) -> Self {
-        Self { node, most_bytes, state: Mutex::default() }
+    pub fn new(node: NodeId, most_bytes: usize, has_fake_time: bool) -> Self {
+        Self { node, most_bytes, has_fake_time, state: Mutex::default() }
     }
 
     pub fn add(&self, now: UnixMs, batches: &[Notes]) {
@@ -112,9 +114,12 @@ impl Ring {
     /// It reads the whole ring, and gives one more than [`MOST_STEPS`] if there are that many.
     pub fn search(&self, Search { root, only, since }: &Search) -> Vec<Noted> {
         let ((chunks, _), tag) = (self.chunks_from(0), Some(tag_of(root)));
-        let notes = chunks.iter().flat_map(|chunk| chunk.notes(tag)).filter(|(at, _)| at >= since);
+        let notes = chunks.iter().flat_map(|chunk| chunk.notes(tag));
         let steps = notes.filter_map(|(at, note)| match note {
-            Note::Step(step) => Some(Noted { node: self.node, at, step }),
+            Note::Step(step) => {
+                let at = if self.has_fake_time { step.judged_at() } else { at };
+                (at >= *since).then_some(Noted { node: self.node, at, step })
+            }
             Note::Line(_) => None,
         });
         let is_wanted = |Noted { step, .. }: &Noted| {
@@ -144,7 +149,7 @@ mod tests {
 
     #[test]
     fn the_oldest_notes_make_way_and_a_reader_can_count_what_it_has_missed() {
-        let ring = Ring::new(NodeId(1), 1 << 20);
+        let ring = Ring::new(NodeId(1), 1 << 20, false);
         (0..100_000).for_each(|seq| add(&ring, &format!("a~{seq}"), seq));
         assert_eq!((times_of(&ring, "a~7"), times_of(&ring, "a~99999")), (vec![], vec![99_999]));
         let (chunks, next) = ring.chunks_from(0);
@@ -156,7 +161,7 @@ mod tests {
 
     #[test]
     fn a_chain_with_the_same_tag_is_not_mistaken_and_searches_displace_next_to_nothing() {
-        let ring = Ring::new(NodeId(1), 1 << 20);
+        let ring = Ring::new(NodeId(1), 1 << 20, false);
         add(&ring, "a~1", 0);
         for at in 1..2_000 {
             add(&ring, "b~1", at);

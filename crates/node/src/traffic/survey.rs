@@ -185,7 +185,7 @@ mod tests {
             let fleet = Arc::<Self>::default();
             let node = |number| {
                 let (me, fleet) = (NodeId(number), fleet.clone());
-                let surveyor = Surveyor::new(me, Ring::new(me, 0).into(), move |to, message| {
+                let surveyor = Surveyor::new(me, Ring::new(me, 0, false).into(), move |to, message| {
                     fleet.dialled.lock().entry(me).or_default().insert(to);
                     if !is_lost(to.0) {
                         tokio::spawn(fleet.nodes.wait()[to.0 as usize].clone().receive(me, message));

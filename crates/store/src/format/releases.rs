@@ -1,6 +1,6 @@
 //! The rows of releases: what a space has of its own release, and what the library keeps. All are from version 6.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,8 @@ use super::{Family, Row};
 use crate::part;
 
 pub const ADOPTED: Family<(), Adopted, part::Programs> = Family::new(Data, b'A', "record of a release");
+/// Absent unless some of the listed failures are from before the space took its release.
+pub const EARLIER_FAILURES: Family<(), Stints, part::Programs> = Family::new(Data, b'M', "count of failures");
 /// In the library, by prefix, a zero and number.
 pub const KEPT: Family<KeptKey, Kept, part::Programs> = Family::new(Data, b'K', "release");
 /// In the library, so that each backup has them as of its cut.
@@ -29,15 +31,39 @@ pub struct Kept {
 
 impl Row for Kept {}
 
-/// Which release a space has taken, and when.
+/// Which release a space has taken.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Adoption {
     pub prefix: Text,
     pub number: u64,
     /// It is 0 once the space has been put back from a backup, and so has to take its release anew.
     pub id: u64,
-    /// The last number that the space had given to a failure.
+    /// The release's programs that the space has since removed, or given other code.
+    pub patched: BTreeSet<Name>,
+}
+
+/// Oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stints(pub Vec<Stint>);
+
+impl Row for Stints {}
+
+/// A time in which a space had one release, or with the number 0, none that is known.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stint {
+    pub prefix: Text,
+    pub number: u64,
+    /// The last number that the space had given to a failure at its end.
     pub last_failure: u64,
+    /// How many of its failures are still listed. It is never 0.
+    pub listed: u64,
+}
+
+impl Stints {
+    /// How many of all that are listed have come after them.
+    pub fn later_among(&self, listed: u64) -> u64 {
+        listed.saturating_sub(self.0.iter().map(|it| it.listed).sum())
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

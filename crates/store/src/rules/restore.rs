@@ -21,7 +21,7 @@ const HAS_SETTINGS: &str =
     "the cluster has had releases, feeds or issuers of its own, and a backup goes only into an empty cluster";
 
 pub(super) fn refusal(space: &Name, reason: &str) -> Problem {
-    Problem::refused(ErrorCode::BadRequest, format!("the space {space:?} {reason}"))
+    Problem::refused(ErrorCode::BadRequest, format!("{} {reason}", tidewell_model::backup::in_words(space)))
 }
 
 /// The key under which a step is remembered, so that a late copy of it does nothing.

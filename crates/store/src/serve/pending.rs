@@ -4,6 +4,7 @@ use tidewell_model::UnixMs;
 use tidewell_model::backlog::{Pending, PendingEffect, PendingKind};
 use tidewell_model::event::EventId;
 use tidewell_model::load::Page;
+use tidewell_model::outbox::Policy;
 use tidewell_model::request::Response;
 
 use super::Snapshot;
@@ -64,7 +65,11 @@ impl Snapshot<'_> {
                     let PendingRequest { leadership, program, request, tries, .. } = pending;
                     let id = EventId::Local { space: self.rows.space.clone(), seq, leadership };
                     let url = request.url.shown().into();
-                    let what = PendingEffect::Request { id, method: request.method, url, tries };
+                    let (Policy { key, limit, .. }, method) = (request.policy().clone(), request.method);
+                    let what = match key.is_some() || limit.is_some() {
+                        true => PendingEffect::RequestWithPolicy { id, method, url, tries, key, limit },
+                        false => PendingEffect::Request { id, method, url, tries },
+                    };
                     Pending { due, place: (due, seq), program, what }
                 }))
             }),

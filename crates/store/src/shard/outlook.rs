@@ -34,8 +34,11 @@ impl Shard {
         let limited = self.outbound.next_look_at_limits().map(|(at, space)| (at, space.clone()));
         next = next.into_iter().chain(limited).min();
         outlook.next = next;
-        let busy =
-            || self.leases.any_busy().or(self.outbound.any_busy()).or(self.drain.any_source()).cloned();
+        self.line_up_for_releases(context.now.mono);
+        let busy = || {
+            let working = self.leases.any_busy().or(self.outbound.any_busy()).or(self.drain.any_source());
+            working.or(self.rollout.any_moving()).cloned()
+        };
         outlook.busy = outlook.busy.take().or_else(busy).or_else(|| self.chores.any_owing_space());
         outlook.failing.extend(self.overview.failing().iter().cloned());
     }

@@ -13,7 +13,7 @@ use super::chores::RETRY_AFTER;
 use super::{Shard, report};
 use crate::Context;
 use crate::format::Header;
-use crate::format::releases::{ADOPTED, Adoption};
+use crate::format::releases::{ADOPTED, Adoption, EARLIER_FAILURES};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::serve::involves_derived_values;
 
@@ -54,6 +54,27 @@ impl RolloutState {
             self.standings.remove(space);
             self.due.set(space, is_open(new).then_some(0));
         }
+    }
+
+    /// A space whose programs may change is looked at again.
+    pub fn expect_write(&mut self, space: &Name, write: &Request) {
+        use Request::{Deploy, DeployAll, RemoveProgram, Upgrade};
+        if matches!(write, Deploy { .. } | DeployAll { .. } | Upgrade { .. } | RemoveProgram(_))
+            && self.standings.remove(space).is_some()
+        {
+            self.due.set(space, Some(0));
+        }
+    }
+
+    /// A space that has yet to take its release, and has not refused it for good.
+    pub fn any_moving(&self) -> Option<&Name> {
+        let has_refused = |space: &Name| {
+            let refusal = self.standings.get(space).and_then(|it| it.refusal.as_deref());
+            refusal
+                .zip(self.rollouts.release_for(space))
+                .is_some_and(|((id, error), wanted)| *id == wanted.id && !error.code.is_retryable())
+        };
+        self.due.iter().map(|(_, space)| space).find(|space| !has_refused(space))
     }
 
     pub fn any_is_due_by(&self, time: Millis) -> bool {
@@ -102,9 +123,8 @@ impl Shard {
         }
     }
 
-    pub(super) fn roll_out(&mut self, context: &mut Context<'_>) {
-        self.copy_settings_if_due(context);
-        let (now, state) = (context.now.mono, &mut self.rollout);
+    pub(super) fn line_up_for_releases(&mut self, now: Millis) {
+        let state = &mut self.rollout;
         if std::mem::take(&mut state.has_news) {
             let prefixes = Vec::from_iter(state.rollouts.0.keys().cloned());
             for space in prefixes.iter().flat_map(|prefix| self.overview.under(prefix)) {
@@ -113,6 +133,12 @@ impl Shard {
                 }
             }
         }
+    }
+
+    pub(super) fn roll_out(&mut self, context: &mut Context<'_>) {
+        self.copy_settings_if_due(context);
+        let now = context.now.mono;
+        self.line_up_for_releases(now);
         while let Some(space) = self.rollout.due.first_due(now) {
             if !context.admission.has_spare_time() && now < self.rollout.last_move_at + ONE_AT_LEAST_EVERY {
                 return mark!("a rollout waits for spare time");
@@ -238,19 +264,29 @@ impl Shard {
                 tally.unread += u64::from(!self.life.is_closed(space));
                 continue;
             };
-            match adoption.as_ref().filter(|it| it.prefix == *prefix) {
-                Some(Adoption { number, last_failure, .. }) => {
-                    let counts = tally.releases.entry(*number).or_default();
-                    counts.spaces += 1;
-                    if self.overview.failing().contains(space) {
-                        let trouble =
-                            self.spaces.read(context.txn, space, |header, _| header.cold.trouble)?;
-                        let listed =
-                            trouble.listed_failures.min(trouble.last_failure.saturating_sub(*last_failure));
-                        counts.failures += listed + trouble.derived_errors + trouble.index_errors;
-                    }
+            let taken = adoption.as_ref().filter(|it| it.prefix == *prefix);
+            match taken {
+                Some(it) if it.patched.is_empty() => tally.releases.entry(it.number).or_default().spaces += 1,
+                Some(it) => {
+                    tally.releases.entry(it.number).or_default().patched += 1;
+                    tally.note_patched(space.clone());
                 }
                 None => tally.others += 1,
+            }
+            if self.overview.failing().contains(space) {
+                let (trouble, stints) = self.spaces.read(context.txn, space, |header, rows| {
+                    (header.cold.trouble, rows.get(&EARLIER_FAILURES, &()))
+                })?;
+                let stints = absent_if_malformed(stints)?.unwrap_or_default();
+                let present = stints.later_among(trouble.listed_failures)
+                    + trouble.derived_errors
+                    + trouble.index_errors;
+                let earlier = stints.0.iter().filter(|it| it.prefix == *prefix && it.number > 0);
+                for (number, count) in
+                    earlier.map(|it| (it.number, it.listed)).chain(taken.map(|it| (it.number, present)))
+                {
+                    tally.releases.entry(number).or_default().failures += count;
+                }
             }
             let wanted = state.rollouts.release_for(space).filter(|it| it.prefix == *prefix);
             let Some(wanted) = wanted.filter(|wanted| adoption.as_ref().is_none_or(|it| it.id != wanted.id))

@@ -207,7 +207,8 @@ async fn numbers_in_use(
 ) -> Result<Option<BTreeSet<u64>>, ApiError> {
     let tally = progress::tally(gateway, prefix).await?;
     let in_force = rollout.releases().map(|it| it.number);
-    Ok((tally.unread == 0).then(|| tally.releases.into_keys().chain(in_force).collect()))
+    let taken = tally.releases.iter().filter(|(_, counts)| counts.is_in_use()).map(|(number, _)| *number);
+    Ok((tally.unread == 0).then(|| taken.chain(in_force).collect()))
 }
 
 /// Does nothing if the digest is known. `edit` gives the number of the release that it names, and so does this.

@@ -74,10 +74,11 @@ pub async fn list(gateway: &Gateway, claims: &Claims, query: &str) -> Answer {
             (tally.releases.get(number).copied().unwrap_or_default(), percent_of(&rollout, *number));
         let programs =
             Map::from_iter(programs.iter().map(|(name, code)| (name.to_string(), code.to_string().into())));
-        (number + KEPT_RELEASES > newest || counts.spaces > 0 || share > 0.0).then(|| {
+        (number + KEPT_RELEASES > newest || counts.is_in_use() || share > 0.0).then(|| {
             json!({
                 "release": number, "createdAt": created_at, "percent": percent(share),
-                "spaces": counts.spaces, "failures": counts.failures, "programs": programs,
+                "spaces": counts.spaces, "patched": counts.patched, "failures": counts.failures,
+                "programs": programs,
             })
         })
     };
@@ -90,6 +91,7 @@ pub async fn list(gateway: &Gateway, claims: &Claims, query: &str) -> Answer {
         "moving": tally.moving + tally.unread,
         "refused": tally.refused,
         "refusals": Vec::from_iter(refusals),
+        "patchedSpaces": tally.patched,
         "secrets": Vec::from_iter(rollout.secrets.keys()),
     })))
 }

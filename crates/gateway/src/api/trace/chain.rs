@@ -92,7 +92,7 @@ impl Link {
     }
 
     fn is_request(&self) -> bool {
-        self.has(|fact| matches!(fact, Fact::Requested | Fact::Attempted(_) | Fact::Settled))
+        self.has(|fact| matches!(fact, Fact::Requested | Fact::Attempted(_) | Fact::Settled(_)))
     }
 
     /// Removes the one that it has been sent by, if any.
@@ -158,9 +158,10 @@ impl Link {
                         (Some(Kind::Request), Some(attempt.number), name_of(*node));
                     hop.started_at.get_or_insert(step.at);
                 }
-                Fact::Settled => {
+                Fact::Settled(error) => {
                     let is_answered = hop.attempts.last().and_then(|it| it.status).is_some_and(|it| it < 400);
-                    hop.status = if is_answered { Status::Done } else { Status::Failed };
+                    hop.error = *error;
+                    hop.status = if is_answered && error.is_none() { Status::Done } else { Status::Failed };
                     (hop.kind, hop.finished_at) = (Some(Kind::Request), Some(*at));
                 }
             }
@@ -225,7 +226,7 @@ impl Chain {
             // Several may have one millisecond.
             Fact::SetTimer { .. } | Fact::Requested => (u32::MAX, step.at, 0),
             Fact::Attempted(_) => (u32::MAX, step.at, 1),
-            Fact::Settled => (u32::MAX, step.at, 2),
+            Fact::Settled(_) => (u32::MAX, step.at, 2),
         };
         self.links.values_mut().for_each(|link| link.steps.sort_by_key(order));
     }

@@ -78,6 +78,9 @@ impl Edit<'_, part::Programs> {
             }
             self.forget_previous(name)?;
         }
+        if (&old.adoption.prefix, old.adoption.number) != (&release.prefix, release.number) {
+            self.end_stint(&old.adoption)?;
+        }
         self.put(&ADOPTED, &(), &new);
         Ok(new.adoption)
     }
@@ -132,11 +135,8 @@ impl Edit<'_, part::Programs> {
                 parked.is_some().then(|| (name.clone(), AdoptedProgram { parked, ..adopted.clone() })),
             );
         }
-        let is_renewed = (&old.adoption.prefix, old.adoption.number) == (&release.prefix, release.number);
-        let last_failure =
-            if is_renewed { old.adoption.last_failure } else { self.header.cold.trouble.last_failure };
-        let adoption =
-            Adoption { prefix: release.prefix.clone(), number: release.number, id: release.id, last_failure };
+        let (prefix, patched) = (release.prefix.clone(), Default::default());
+        let adoption = Adoption { prefix, number: release.number, id: release.id, patched };
         Ok((replacements, Adopted { adoption, programs }))
     }
 
@@ -161,6 +161,24 @@ impl Edit<'_, part::Programs> {
         Ok(Some(whole))
     }
 
+    /// For a change that no release has made. Each program comes with its new code, unless it is removed.
+    pub(super) fn note_patches(&mut self, changed: Vec<(Name, Option<CodeHash>)>) -> Result<()> {
+        let Some(mut adopted) = self.adopted()?.filter(|_| self.header.cold.life.restoring.is_none()) else {
+            return Ok(());
+        };
+        let mut has_changed = false;
+        for (name, code) in changed {
+            has_changed |= match adopted.live(&name) {
+                Some(released) if code != Some(released.code) => adopted.adoption.patched.insert(name),
+                _ => adopted.adoption.patched.remove(&name),
+            };
+        }
+        if has_changed {
+            self.put(&ADOPTED, &(), &adopted);
+        }
+        Ok(())
+    }
+
     /// Another program would still need the code once the space had left its release.
     pub(super) fn check_code_is_own(&mut self, code: CodeHash) -> Result<()> {
         if self.adopted()?.is_some_and(|it| it.shares(code))
@@ -173,11 +191,16 @@ impl Edit<'_, part::Programs> {
     }
 
     /// For a space that is put back from a backup. Its programs come with copies of their code.
-    pub(in crate::rules) fn put_adoption_back(&mut self, saved: Option<Adopted>) {
-        let last_failure = self.header.cold.trouble.last_failure;
-        let row = saved.map(|it| Adopted { adoption: Adoption { id: 0, last_failure, ..it.adoption }, ..it });
+    pub(in crate::rules) fn put_adoption_back(&mut self, saved: Option<Adopted>) -> Result<()> {
+        // A record that cannot be read is replaced all the same.
+        let old = self.get(&ADOPTED, &()).ok().flatten().map(|it| it.adoption);
+        if old.is_some() || saved.is_some() {
+            self.end_stint(&old.unwrap_or_default())?;
+        }
+        let row = saved.map(|it| Adopted { adoption: Adoption { id: 0, ..it.adoption }, ..it });
         if row.is_some() || !matches!(self.stored.get(&ADOPTED, &()), Ok(None)) {
             self.write(&ADOPTED, &(), row.as_ref());
         }
+        Ok(())
     }
 }

@@ -88,6 +88,9 @@ impl Edit<'_, part::Programs> {
     pub(super) fn deploy(&mut self, deploys: Vec<Request>) -> Result<(Vec<CodeHash>, Seq)> {
         let all = deploys.into_iter().map(|it| self.plan_deploy(it)).collect::<Result<Vec<_>>>()?;
         let codes = all.iter().filter_map(|it| Some(it.programs()[1]?.code)).collect();
+        self.note_patches(
+            all.iter().map(|it| (it.name.clone(), it.programs()[1].map(|it| it.code))).collect(),
+        )?;
         Ok((codes, self.replace_programs(all)?))
     }
 
@@ -227,6 +230,7 @@ impl Edit<'_, part::Programs> {
         check_upgraded_schedules(&moved[0].2.schedules, &to.manifest.schedules, moved.len())?;
         let joining = self.followed().joining(Some(&moved[0].2), &to.manifest)?;
         self.store_code(to)?;
+        self.note_patches(moved.iter().map(|(name, ..)| (name.clone(), Some(to.hash))).collect())?;
         self.followed().begin_change(false)?;
         let changes_followers = follows_values(&moved[0].2) || follows_values(&to.manifest);
         let version = self.change_programs(true, changes_followers, |edit, version| {
@@ -257,6 +261,7 @@ impl Edit<'_, part::Programs> {
 
     pub(super) fn remove_program(&mut self, name: Name) -> Result<Seq> {
         let old = absent_if_malformed(self.existing_program(&name).map(Some))?;
+        self.note_patches(vec![(name.clone(), None)])?;
         self.replace_programs(vec![Replacement::new(&name, old, None, Deployer::Owner)])
     }
 

@@ -26,4 +26,5 @@ mod previous;
 mod put_back;
 mod replacement;
 mod still_pending;
+mod stints;
 pub mod triggers;

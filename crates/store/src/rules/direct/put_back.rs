@@ -102,7 +102,7 @@ impl Edit<'_, part::Restore> {
                     stopped_at = Some(Text::default());
                 }
                 if stopped_at.is_none() {
-                    self.programs().put_adoption_back(None);
+                    self.programs().put_adoption_back(None)?;
                     let seq = self.header.seq;
                     self.keys().remember_answer(Some(claim), Ok(seq));
                 }
@@ -255,7 +255,7 @@ impl Edit<'_, part::Restore> {
         } else if let Some(key) = HOOK_KEYS.own_key(*table, key) {
             self.posts().restore_hook_key(key, value)?;
         } else if ADOPTED.own_key(*table, key).is_some() {
-            self.programs().put_adoption_back(absent_if_malformed(ADOPTED.decode(value).map(Some))?);
+            self.programs().put_adoption_back(absent_if_malformed(ADOPTED.decode(value).map(Some))?)?;
         } else if *table == Table::Spaces {
             // Not before, or a run that was interrupted would leave an empty space to the wrong tenant.
             self.take_into_use();

@@ -97,9 +97,20 @@ impl Edit<'_, part::Requests> {
     }
 
     /// `pending` is `None` if it cannot be read.
-    pub(super) fn remove_request(&mut self, key: RequestKey, pending: Option<&PendingRequest>) -> Result<()> {
+    pub(super) fn remove_request(
+        &mut self,
+        key: RequestKey,
+        pending: Option<&PendingRequest>,
+        error: Option<EventErrorCode>,
+    ) -> Result<()> {
         if let Some(it) = pending {
-            self.note_request((key.1, it.leadership), &it.cause, &it.program, &it.request, Fact::Settled);
+            self.note_request(
+                (key.1, it.leadership),
+                &it.cause,
+                &it.program,
+                &it.request,
+                Fact::Settled(error),
+            );
         }
         self.secrets().forget_carried(key.1, pending.map(|it| &it.request));
         *self.header.requests_mut() = self.header.cold.http.requests.saturating_sub(1);
@@ -197,7 +208,7 @@ impl Edit<'_, part::Requests> {
         let not = |()| Started::Not;
         let pending = match self.stored.get(&REQUESTS, &key) {
             Err(Problem::Malformed(kind)) => {
-                self.remove_request(key, None)?;
+                self.remove_request(key, None, None)?;
                 return self.outcomes().report_loss(kind).map(not);
             }
             row => row?,
@@ -386,7 +397,7 @@ impl Edit<'_, part::Requests> {
         }
         let attempts = self.attempts_of(key.1, &pending)?;
         let reply = self.error_reply(key, &pending, &attempts, &error);
-        self.remove_request(key, Some(&pending))?;
+        self.remove_request(key, Some(&pending), Some(error.code))?;
         self.failures().list_failed_request(key.1, pending, error);
         reply.map_or(Ok(()), |reply| self.tell(reply))
     }

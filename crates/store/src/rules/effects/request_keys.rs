@@ -89,7 +89,7 @@ impl Edit<'_, part::Requests> {
     /// An attempt under way is broken off, but may still arrive.
     fn withdraw(&mut self, key: RequestKey, pending: PendingRequest, error: EventError) -> Result<()> {
         let attempts = self.attempts_of(key.1, &pending)?;
-        self.remove_request(key, Some(&pending))?;
+        self.remove_request(key, Some(&pending), Some(error.code))?;
         self.gathered.withdrawn_requests_mut().push(Due::new(key, Host::default(), Some(&pending)));
         self.failures().conclude_retry(key.1, &pending, Err(Box::new(error.clone())))?;
         if self.is_orphan(key, &pending)? {

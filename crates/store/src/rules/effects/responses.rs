@@ -92,11 +92,11 @@ impl Edit<'_, part::Requests> {
             (true, _) => {
                 let has_policy = *pending.request.policy() != Policy::default();
                 let attempts = Some(self.attempts_of(key.1, &pending)?.begun).filter(|_| has_policy);
-                self.remove_request(key, Some(&pending))?;
+                self.remove_request(key, Some(&pending), None)?;
                 self.answer_request(key, &pending, Reply { context: None, status, attempts, withheld, shown })
             }
             (false, _) if (200..300).contains(&status) => {
-                self.remove_request(key, Some(&pending))?;
+                self.remove_request(key, Some(&pending), None)?;
                 self.failures().conclude_retry(key.1, &pending, Ok(Json::of(&())))
             }
             // The record of what it carried before has ended with its first failure.

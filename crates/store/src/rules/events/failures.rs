@@ -263,6 +263,7 @@ impl Edit<'_, part::Failures> {
     fn unlist_number(&mut self, id: &EventId, number: u64) {
         self.delete(&FAILURE_NUMBERS, id);
         self.delete(&FAILURES, &number);
+        self.programs().uncount_failure(number);
         *self.header.listed_failures_mut() = self.header.cold.trouble.listed_failures.saturating_sub(1);
     }
 

@@ -260,6 +260,7 @@ impl Shard {
     }
 
     fn write_guarded(&mut self, call: &mut Call<'_, '_>, write: Request, guard: Guard) -> Answer {
+        self.rollout.expect_write(call.space, &write);
         self.write_under_key(call, |edit, claim| edit.commits().write_guarded(write, guard, claim)).map(Some)
     }
 
