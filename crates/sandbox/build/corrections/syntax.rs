@@ -14,4 +14,12 @@ pub const GRAMMAR: &[(&str, &str)] = &[
         "if (js_parse_skip_parens_token(s, &skip_bits, false) == '=') {",
         "if (s->token.ptr == s->assignment_start && js_parse_skip_parens_token(s, &skip_bits, false) == '=') {",
     ),
+    // A target in brackets gives its default no name, as in `[(g) = () => 1] = []`.
+    ("if (s->token.val == '=') {  /* handle optional default value */", NOTE_BRACKETS),
+    ("if (s->token.val == '=' && !has_spread) {", NOTE_BRACKETS),
+    ("OP_get_ref_value)\n                    set_object_name(s, var_name);", NAME_UNLESS_IN_BRACKETS),
+    ("OP_get_ref_value)\n                        set_object_name(s, var_name);", NAME_UNLESS_IN_BRACKETS),
 ];
+
+const NOTE_BRACKETS: &str = "$0 bool in_brackets = s->last_ptr[-1] == ')';";
+const NAME_UNLESS_IN_BRACKETS: &str = "OP_get_ref_value) { if (!in_brackets) set_object_name(s, var_name); }";

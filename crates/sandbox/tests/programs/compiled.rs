@@ -236,11 +236,21 @@ fn a_compiled_run_waits_for_a_load_while_another_module_runs() {
 }
 
 #[test]
-fn known_issue_made_code_names_a_default_whose_target_is_in_brackets() {
-    assert_eq!(
-        outcome_of_both("const go = new Function('let g; [(g) = () => 1] = []; return g.name')"),
-        r#""g""#
-    );
+fn made_code_names_a_default_only_if_its_target_is_a_bare_name() {
+    for (assignment, name) in [
+        ("[(g) = () => 1] = []", ""),
+        ("[((g)) /* note */ = class {}] = []", ""),
+        ("({ a: (g) = function () {} } = {})", ""),
+        ("for ([(g) = () => 1] of [[]]);", ""),
+        ("(g) = () => 1", ""),
+        ("[g /* ) */ = () => 1] = []", "g"),
+        ("[(h), g = () => 1] = []", "g"),
+        ("({ a: (h) = 1, g = () => 1 } = {})", "g"),
+        ("({ [(h)]: g = () => 1 } = {})", "g"),
+    ] {
+        let source = format!("const go = new Function('let g, h; {assignment}; return g.name')");
+        assert_eq!(outcome_of_both(&source), format!("{name:?}"), "{assignment}");
+    }
 }
 
 #[test]
