@@ -33,7 +33,9 @@ use parking_lot::Mutex;
 use tidewell_model::limits;
 use tidewell_model::program::Code;
 
-pub use compile::{CompileError, STAMP as EDITION, for_bundler, with_dead_zones};
+pub use compile::{
+    CompileError, Enums, STAMP as EDITION, assigns_to_a_literal, for_bundler, with_dead_zones,
+};
 pub use hot::Compiling;
 pub use runner::{Paused, SandboxRunner};
 

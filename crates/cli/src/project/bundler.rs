@@ -9,6 +9,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use tidewell_sandbox::{Enums, assigns_to_a_literal};
 
 use super::inputs::{note, note_complaint, own_file};
 use crate::input;
@@ -97,7 +98,8 @@ impl Bundler {
         // esbuild takes a namespace's alias of another file's type for a value, and finds no such export.
         let loaded =
             first.as_ref().err().and_then(|it| it.downcast_ref::<Failure>()).map(|it| it.loaded.clone());
-        let texts = lowered(loaded.iter().flatten().map(PathBuf::as_path)).unwrap_or_default();
+        let texts =
+            lowered(loaded.iter().flatten().map(PathBuf::as_path), Enums::Inlined).unwrap_or_default();
         let bundle = if texts.is_empty() {
             first
         } else {
@@ -106,7 +108,9 @@ impl Bundler {
         let is_script =
             |name: &&str| name.ends_with("js") && bundle.inputs[*name].format.as_deref() != Some("esm");
         changes.scripts.extend(bundle.kept.iter().map(String::as_str).filter(is_script));
-        changes.texts = lowered(bundle.inputs.keys().map(Path::new))?;
+        let is_assigned = assigns_to_a_literal(&bundle.text).map_err(|it| anyhow!(it.message))?;
+        let enums = if is_assigned { Enums::Objects } else { Enums::Inlined };
+        changes.texts = lowered(bundle.inputs.keys().map(Path::new), enums)?;
         let text =
             if changes == Changes::default() { bundle.text } else { self.run(options, &changes)?.text };
 
@@ -151,12 +155,12 @@ impl Bundler {
 }
 
 /// The texts of those among the files that have enums or namespaces, as the compiler gives them.
-fn lowered<'a>(files: impl Iterator<Item = &'a Path>) -> Result<BTreeMap<&'a Path, String>> {
+fn lowered<'a>(files: impl Iterator<Item = &'a Path>, enums: Enums) -> Result<BTreeMap<&'a Path, String>> {
     let is_typescript =
         |path: &&Path| path.extension().is_some_and(|it| TYPESCRIPT.iter().any(|ts| it == *ts));
     let mut texts = BTreeMap::new();
     for path in files.filter(is_typescript).filter(|path| path.is_file()) {
-        let lowered = tidewell_sandbox::for_bundler(path, &input::text(path)?)
+        let lowered = tidewell_sandbox::for_bundler(path, &input::text(path)?, enums)
             .map_err(|it| anyhow!("{}:{}:{}: {}", path.display(), it.line, it.column, it.message))?;
         texts.extend(lowered.map(|text| (path, text)));
     }

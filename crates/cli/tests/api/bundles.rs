@@ -202,6 +202,41 @@ fn a_const_enum_of_another_files_constants_can_be_used_above_its_declaration() {
 }
 
 #[test]
+fn a_const_enum_in_a_function_or_namespace_can_be_used_above_its_declaration() {
+    let shell = shell_with_esbuild();
+    shell.write("first.ts", "export const FIRST = 100, ROOT = 'shop'; export enum Other { Two = 2 }");
+    let enums = "import { FIRST, Other, ROOT } from './first'; import * as first from './first';
+        const early = [inner(), inCase(1), N.M.Step.B, N.Later['a b'], Alias.B], BASE = 7;
+        function inner() {
+            const used = ((FIRST) => [Step.A, Step.B, Step.C, Step.Text, FIRST])(0);
+            const OWN = FIRST + 1;
+            const enum Step { A = OWN + LOCAL / 2, B, C = -B * Other.Two, Text = `${ROOT}/${A}` }
+            return used;
+        }
+        function inCase(n) { switch (n) { case 1: return Step.A; case 2: const enum Step { A = first.FIRST + 1 } } }
+        const LOCAL = FIRST * 2;
+        namespace N { export const BASE = FIRST + 10; export namespace M { export const enum Step { A = BASE, B } } }
+        namespace N { export const enum Later { 'a b' = BASE + M.Step.B } }
+        namespace P { export const used = Hidden.A; const enum Hidden { A = N.BASE + BASE } }
+        import Alias = N.M.Step;";
+    shell.write("p.ts", format!("{enums}\n{}", source("on: { go: () => [...early, P.used] }")));
+    shell.prints("deploy p.ts");
+    let expected = json!([[201, 202, -404, "shop/201", 0], 101, 111, 221, 111, 117]);
+    assert_eq!(shell.json("post p/go")["result"], expected);
+}
+
+#[test]
+fn a_const_enum_in_a_function_may_rest_on_a_file_that_runs_later() {
+    let shell = shell_with_esbuild();
+    shell.write("first.ts", "export { next } from './next'; export const FIRST = 100;");
+    let next = "export function next() { const enum Step { A = FIRST, B } return Step.B }";
+    shell.write("next.ts", format!("import {{ FIRST }} from './first'; {next}"));
+    shell.write("p.ts", format!("import {{ next }} from './first';\n{}", source("on: { go: next }")));
+    shell.prints("deploy p.ts");
+    assert_eq!(shell.json("post p/go")["result"], 101);
+}
+
+#[test]
 fn a_namespace_can_name_a_type_of_another_files_namespace() {
     let shell = shell_with_esbuild();
     shell.write("types.ts", "export namespace Other { export type T = number }");
@@ -230,14 +265,27 @@ fn an_enums_member_that_its_file_assigns_to_has_the_new_value() {
 }
 
 #[test]
-fn known_issue_a_bundle_cannot_assign_to_another_files_enum() {
+fn a_member_of_another_files_enum_can_be_assigned_to() {
     let shell = shell_with_esbuild();
-    shell.write("kinds.ts", "export enum A { One = 1 }");
     shell.write(
-        "p.ts",
-        format!("import {{ A }} from './kinds'; (A as any).One = 5;\n{}", source("on: { go: () => A.One }")),
+        "kinds.ts",
+        "export enum A { One = 1, Two } export const enum B { Six = 6 } export const own = () => A.One;",
     );
-    assert_contains(stderr(&shell.run("deploy p.ts")), "Cannot assign to this expression");
+    shell.write("all.ts", "export { A as Kind, B, own } from './kinds';");
+    for assignment in [
+        "(Kind as any).One = 5",
+        "(all.Kind.One as any) += 4",
+        "for (let n = 0; n < 4; n++) (Kind as any)['One']++",
+        "[(Kind as any).One] = [5]",
+        "({ it: (Kind as any).One } = { it: 5 })",
+        "for ((Kind as any).One of [5]);",
+    ] {
+        let imports = "import { B, Kind, own } from './all'; import * as all from './all';";
+        let program = source("on: { go: () => [Kind.One, own(), Kind.Two, B.Six] }");
+        shell.write("p.ts", format!("{imports} {assignment};\n{program}"));
+        shell.prints("deploy p.ts");
+        assert_eq!(shell.json("post p/go")["result"], json!([5, 5, 2, 6]), "{assignment}");
+    }
 }
 
 #[test]

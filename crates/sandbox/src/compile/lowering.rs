@@ -15,30 +15,25 @@ use swc_ecma_transforms_base::{fixer::fixer, resolver};
 use swc_ecma_transforms_typescript::{Config, typescript};
 use swc_ecma_visit::VisitMutWith;
 
-use super::CompileError;
 use super::imported_values::ImportedValues;
 use super::selection::Reader;
 use super::shields::{Brackets, ClassParts, JsxAliases, Nameless, Parameters};
 use super::spliced::Spliced;
 use super::strip::error_at;
+use super::{CompileError, const_enums};
 
 /// The place of a `debugger` that ends what becomes of each statement.
 const END: Span = Span { lo: BytePos(0), hi: BytePos(1) };
 
-/// `chosen` are the places of statements at the top level, in order. The `early` ones among them are moved to the top.
-pub fn lower<'a>(
-    source: &'a str,
-    chosen: &[Range],
-    early: &[Range],
-    reader: Reader,
-) -> Result<Spliced<'a>, CompileError> {
+/// `chosen` are the places of statements at the top level, in order.
+pub fn lower<'a>(source: &'a str, chosen: &[Range], reader: Reader) -> Result<Spliced<'a>, CompileError> {
     let (files, comments) = (Lrc::new(SourceMap::default()), SingleThreadedComments::default());
     let file = files.new_source_file(FileName::Anon.into(), source.to_owned());
     // swc counts from behind a byte-order mark.
     let skipped = (source.len() - file.src.len()) as u32;
     let offset = |place: BytePos| place.0.saturating_sub(file.start_pos.0) + skipped;
     let syntax = Syntax::Typescript(TsSyntax {
-        tsx: reader == Reader::Bundler { has_jsx: true },
+        tsx: matches!(reader, Reader::Bundler { has_jsx: true, .. }),
         decorators: true,
         ..TsSyntax::default()
     });
@@ -70,25 +65,15 @@ pub fn lower<'a>(
         let places = places.map(|(from, to)| ((to.line, to.col), offset(*from)));
         spliced.add(&String::from_utf8(text).expect("swc prints UTF-8"), places);
     };
-    // Only a `#!` line has to stay first.
-    let top = if source.starts_with("#!") { source.find('\n').unwrap_or(0) as u32 } else { 0 };
     let (mut spliced, mut copied) = (Spliced::new(source), 0);
     let parts = owners.into_iter().zip(results.by_ref());
-    let parts = Vec::from_iter(parts.filter_map(|(owner, items)| Some((chosen[owner?], items))));
-    for (_, items) in parts.iter().filter(|(place, _)| early.contains(place)) {
-        spliced.copy(copied..top);
-        copied = top;
-        print(&mut spliced, items);
-    }
-    for (place, items) in parts {
+    for (place, items) in parts.filter_map(|(owner, items)| Some((chosen[owner?], items))) {
         spliced.copy(copied.min(place.start)..place.start);
-        if !early.contains(&place) {
-            print(&mut spliced, items);
-        }
+        print(&mut spliced, items);
         copied = place.end;
     }
     spliced.copy(copied..source.len() as u32);
-    // swc declares the namespaces' variables last.
+    // The namespaces' variables and the functions of `const_enums` come last.
     results.for_each(|items| print(&mut spliced, items));
     Ok(spliced)
 }
@@ -102,6 +87,9 @@ fn transform(module: Module, source: &str, reader: Reader, comments: &SingleThre
     let mut imported = (reader != Reader::Compiler).then(ImportedValues::default);
     imported.iter_mut().for_each(|it| program.visit_mut_with(it));
     program.mutate(resolver(unresolved, top_level, true));
+    if reader != Reader::Compiler {
+        const_enums::inline(program.as_mut_module().expect("it was given as one"), source);
+    }
     let config = Config {
         native_class_properties: true,
         no_empty_export: true,

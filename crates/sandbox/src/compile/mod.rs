@@ -1,8 +1,8 @@
 //! From a user's source to `Code`.
 
 mod clock_reads;
+mod const_enums;
 mod dead_zones;
-mod early_enums;
 mod hooks;
 mod imported_values;
 mod language;
@@ -35,8 +35,9 @@ use tidewell_model::wave::DerivedValue;
 use tidewell_model::{CodeHash, DocId, Json, Name, Text};
 
 pub use dead_zones::with_dead_zones;
-pub use parts::for_bundler;
+pub use parts::{assigns_to_a_literal, for_bundler};
 pub use renewal::{Renewals, STAMP};
+pub use selection::Enums;
 pub use worker::{Workers, give_way};
 
 use crate::calls::{Job, Task};

@@ -14,10 +14,16 @@ use oxc::span::{GetSpan, Span};
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Reader {
     Compiler,
-    /// It keeps the enums of literals, which it gets right, and inlines into other files as `tsc` does a `const enum`.
-    Bundler {
-        has_jsx: bool,
-    },
+    Bundler { has_jsx: bool, enums: Enums },
+}
+
+/// What becomes of a bundle's enums of literals.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Enums {
+    /// The bundler keeps them, and inlines them into other files as `tsc` does a `const enum`.
+    Inlined,
+    /// All but the `const` ones become objects, so that another file can assign to a member.
+    Objects,
 }
 
 /// The places of such statements at the top level, in order.
@@ -30,7 +36,12 @@ pub fn select(program: &Program<'_>, reader: Reader) -> Vec<Span> {
     let assigned = HashSet::<_>::from_iter(searches.iter().flat_map(|(_, search)| &search.assigned));
     let has_found = |it: &Search<'_>| {
         let bundler_errs = it.has_dotted_name || it.enums.iter().any(|name| assigned.contains(name));
-        it.has_found || if reader == Reader::Compiler { !it.enums.is_empty() } else { bundler_errs }
+        it.has_found
+            || match reader {
+                Reader::Compiler => !it.enums.is_empty(),
+                Reader::Bundler { enums: Enums::Objects, .. } if it.has_plain_enum => true,
+                Reader::Bundler { .. } => bundler_errs,
+            }
     };
     let names_of = |counts: fn(&Search<'_>) -> bool| -> HashSet<_> {
         let found = searches.iter().filter(|(_, search)| has_found(search) && counts(search));
@@ -97,6 +108,7 @@ struct Search<'a> {
     /// The objects whose members it assigns to. The bundler would still inline an enum's first value.
     assigned: Vec<&'a str>,
     has_const_enum: bool,
+    has_plain_enum: bool,
     /// The bundler makes an object of `namespace A.B`, even if that has only types.
     has_dotted_name: bool,
     /// Those that it uses.
@@ -113,6 +125,7 @@ impl<'a> Visit<'a> for Search<'a> {
                 self.depth += 1;
                 self.enums.push(it.id.name.as_str());
                 self.has_const_enum |= it.r#const;
+                self.has_plain_enum |= !it.r#const && !it.declare;
             }
             AstKind::IdentifierReference(it) => {
                 self.has_found |= self.depth > 0;

@@ -138,9 +138,14 @@ pub struct Parameters {
 
 impl Parameters {
     pub fn for_source(source: &str) -> Self {
-        let prefix = (0..).map(|number| format!("_object{number}_")).find(|it| !source.contains(it));
-        Self { prefix: prefix.expect("the source is finite"), count: 0 }
+        Self { prefix: unused_prefix(source, "object"), count: 0 }
     }
+}
+
+/// For new names.
+pub fn unused_prefix(source: &str, word: &str) -> String {
+    let prefix = (0..).map(|number| format!("_{word}{number}_")).find(|it| !source.contains(it));
+    prefix.expect("the source is finite")
 }
 
 impl VisitMut for Parameters {

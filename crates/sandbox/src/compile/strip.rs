@@ -62,7 +62,7 @@ fn transform(source: &str, origin: &Origin<'_>) -> Result<Stripped, CompileError
     let (javascript, map) = if chosen.is_empty() {
         without_types(&arena, &mut program, source)?
     } else {
-        let (lowered, to_source) = lower(source, &chosen, &[], Reader::Compiler)?.finish(SOURCE_NAME);
+        let (lowered, to_source) = lower(source, &chosen, Reader::Compiler)?.finish(SOURCE_NAME);
         let mut parsed = language::parse_as(&arena, &lowered, SourceType::ts());
         let (javascript, map) = first_error(&lowered, &parsed.diagnostics)
             .and_then(|()| without_types(&arena, &mut parsed.program, &lowered))
