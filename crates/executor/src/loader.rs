@@ -3,7 +3,7 @@
 //! Where that order leaves a program out, it has a few places of its own.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
@@ -128,7 +128,9 @@ pub struct Loader {
     unsent: BTreeMap<(Party, Place), Want>,
     /// What each has in flight.
     parties: BTreeMap<Party, usize>,
-    /// How many of those are in their own places.
+    /// Those that have nothing in flight, and may have something to send.
+    unserved: BTreeSet<Party>,
+    /// How many of the loads in flight are in their own places.
     beyond_caps: usize,
     next_number: u64,
     /// Sent, and not yet applied.
@@ -154,7 +156,7 @@ impl Loader {
             && self.parties.get(&party) < self.parties.get(&pending.party)
         {
             self.unsent.remove(&(std::mem::replace(&mut pending.party, party), place));
-            self.unsent.insert((party, place), want.clone());
+            self.add_unsent(party, place, &want);
         }
         self.promote(want, priority);
         false
@@ -255,12 +257,30 @@ impl Loader {
         None
     }
 
+    /// The next load of a program that has none in flight.
+    pub fn next_of_an_unserved(&mut self, now: Millis) -> Option<Want> {
+        let mut from = Unbounded;
+        loop {
+            let party = *self.unserved.range((from, Unbounded)).next()?;
+            match self.unsent.range((party, (0, 0))..).next().filter(|((owner, _), _)| *owner == party) {
+                Some((&(_, (due, _)), want)) if due <= now => {
+                    let want = want.clone();
+                    self.leave_line(&want).is_beyond_caps = true;
+                    return Some(want);
+                }
+                Some(_) => from = Excluded(party),
+                None => _ = self.unserved.remove(&party),
+            }
+        }
+    }
+
     pub fn on_sent(&mut self, want: &Want) {
         let pending = &self.pending[want];
         self.in_flight += 1;
         self.retries_in_flight += usize::from(pending.failures > 0);
         self.beyond_caps += usize::from(pending.is_beyond_caps);
         *self.parties.entry(pending.party).or_default() += 1;
+        self.unserved.remove(&pending.party);
     }
 
     pub fn on_landed(&mut self, want: &Want) {
@@ -270,7 +290,10 @@ impl Loader {
         self.beyond_caps -= usize::from(std::mem::take(&mut pending.is_beyond_caps));
         match self.parties.get_mut(&pending.party) {
             Some(in_flight @ 2..) => *in_flight -= 1,
-            _ => _ = self.parties.remove(&pending.party),
+            _ => {
+                self.parties.remove(&pending.party);
+                self.unserved.extend((!self.unsent.is_empty()).then_some(pending.party));
+            }
         }
     }
 
@@ -297,8 +320,16 @@ impl Loader {
         self.next_number += 1;
         let (pending, place) = (self.pending.get_mut(want).expect("it is pending"), (due, self.next_number));
         pending.place = Some(place);
-        self.unsent.insert((pending.party, place), want.clone());
-        (pending.priority, place)
+        let (party, priority) = (pending.party, pending.priority);
+        self.add_unsent(party, place, want);
+        (priority, place)
+    }
+
+    fn add_unsent(&mut self, party: Party, place: Place, want: &Want) {
+        self.unsent.insert((party, place), want.clone());
+        if !self.parties.contains_key(&party) {
+            self.unserved.insert(party);
+        }
     }
 
     fn leave_line(&mut self, want: &Want) -> &mut Pending {

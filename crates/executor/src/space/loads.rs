@@ -43,9 +43,11 @@ impl Space {
         while self.send_batch(cx, |it| it.next(it.in_flight < limit)) {}
         let each = if cx.is_short_of_memory() { 1 } else { LOADS_OF_ANY_PROGRAM };
         while limit > 0 && self.send_batch(cx, |it| it.next_beyond_caps(now, each, cap / 16)) {}
-        // Those places too may all be taken by slow loads. One is then enough for a program to get on.
-        let most = |it: &Loader| if it.in_flight < within_cap { cap / 4 } else { 0 };
-        while limit > 0 && self.send_batch(cx, |it| it.next_beyond_caps(now, 1, most(it))) {}
+        // Those places too may all be taken by slow loads. One is then enough for a program to get on, and it adds
+        // little to the program's waiting job, since a reply has a bound of its own.
+        let is_short = cx.is_short_of_memory();
+        let has_room = |it: &Loader| limit > 0 && (!is_short || it.in_flight < within_cap.min(cap / 2));
+        while self.send_batch(cx, |it| has_room(it).then(|| it.next_of_an_unserved(now))?) {}
     }
 
     fn send_batch(&mut self, cx: &mut Context, next: impl Fn(&mut Loader) -> Option<Want>) -> bool {

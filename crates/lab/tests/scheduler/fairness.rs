@@ -330,14 +330,10 @@ fn gets_its_loads_beside(slow_programs: usize) -> bool {
 }
 
 #[test]
-fn hundreds_of_programs_with_slow_loads_leave_another_a_place() {
-    assert!(gets_its_loads_beside(300));
-}
-
-#[test]
-#[should_panic(expected = "known issue: slow loads have all places")]
-fn known_issue_a_thousand_programs_with_slow_loads_take_all_of_their_spaces_places() {
-    assert!(gets_its_loads_beside(1_100), "known issue: slow loads have all places");
+fn any_number_of_programs_with_slow_loads_leave_another_a_place() {
+    for slow_programs in [300, 1_100, 5_000] {
+        assert!(gets_its_loads_beside(slow_programs), "{slow_programs}");
+    }
 }
 
 #[test]
