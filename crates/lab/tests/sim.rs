@@ -347,13 +347,6 @@ fn a_slow_fleet_of_thirty_stops_moving_shards_after_an_overload() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue: posts wait behind large answers")]
-fn known_issue_reads_of_30_mb_delay_other_spaces() {
-    let (_, longest_wait) = served(3, 50, tidewell_lab::sim::Trouble::LargeReads);
-    assert!(longest_wait < 500, "known issue: posts wait behind large answers");
-}
-
 /// Just large enough for relays.
 #[test]
 fn a_slow_fleet_that_starts_at_once_forms_and_comes_back_from_its_faults() {

@@ -14,6 +14,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::frame::Frames;
 use crate::handshake::{Session, Way};
 use crate::leeway::LEEWAY_WHILE_ALL_ARRIVES;
+use crate::parts::Incoming;
 use crate::peer::Peer;
 use crate::pulse::{Pulse, SILENCE_LIMIT, TICK, Verdict};
 use crate::stream::Stream;
@@ -108,15 +109,16 @@ impl Connection {
 
     async fn read(&self) -> Result<(), Error> {
         let max_bytes = frame::FULL_BYTES + self.shared.config.max_message_bytes;
-        while let Some(frame) =
+        let mut incoming = Incoming::default();
+        while let Some((part, frame)) =
             frame::read(&mut &self.stream, max_bytes, || self.pulse.heard_messages()).await?
         {
             self.pulse.heard_frame();
-            if !frame.is_empty() {
-                self.shared.counters.bytes_received.add(frame.len());
-                if !self.shared.handler.on_frame(self.peer.id, frame) {
-                    return Err(Error::Overflow);
-                }
+            self.shared.counters.bytes_received.add(frame.len());
+            if let Some(frame) = incoming.add(part, frame, max_bytes)?.filter(|it| !it.is_empty())
+                && !self.shared.handler.on_frame(self.peer.id, frame)
+            {
+                return Err(Error::Overflow);
             }
         }
         self.close();
@@ -130,7 +132,7 @@ impl Connection {
             if self.closing.load(Relaxed) {
                 return Ok(self.stream.shut_down(&self.shared.counters).await?);
             }
-            let take = || match self.take_queue() {
+            let take = || match self.take_queue_and_a_part() {
                 frames if frames.is_empty() && self.pulse.take_debt() => {
                     self.shared.counters.writes.add(1);
                     Frames::sign_of_life()
@@ -160,6 +162,21 @@ impl Connection {
             counters.messages_sent.add(frames.messages());
             counters.bytes_sent.add(frames.bytes().len());
             *self.written_at.lock() = Some(Instant::now());
+        }
+        frames
+    }
+
+    /// Only the task takes parts, so that no sender's thread spends its time on them.
+    fn take_queue_and_a_part(&self) -> Frames {
+        let mut frames = self.take_queue();
+        let part =
+            if self.pulse.is_silent() { Frames::default() } else { self.peer.take_part(&self.shared, self) };
+        if !part.is_empty() {
+            self.shared.counters.writes.add(usize::from(frames.is_empty()));
+            self.shared.counters.bytes_sent.add(part.bytes().len());
+            frames.append(part);
+            self.in_a_hurry.store(true, Relaxed);
+            self.wake_writer();
         }
         frames
     }

@@ -1,5 +1,6 @@
 //! A frame is a length, four bytes little-endian, and that many bytes of whole messages. The length's top bit
-//! marks an answer, in the sense of [`crate::pulse`].
+//! marks an answer, in the sense of [`crate::pulse`]. A frame with only a [`Part`] of one message has the next seven
+//! bits set, as no length has, and then two that say which part it is.
 
 use tokio::io::{AsyncRead, AsyncReadExt};
 
@@ -14,9 +15,20 @@ const FIRST_BYTES: usize = 8 * 1024;
 /// How far a reader allocates ahead of what has arrived.
 const READ_AHEAD_BYTES: usize = 64 * 1024;
 const ANSWER: u32 = 1 << 31;
+const PART: u32 = 0x7f << 24;
+const FOLLOWS: u32 = 1 << 23;
+const GOES_ON: u32 = 1 << 22;
+pub const LONGEST_MESSAGE: usize = PART as usize - FULL_BYTES - 1;
 /// A longer write may take a while, and its reader should show that it is getting on.
 const MAX_ANSWER_BYTES: usize = 16 * 1024;
 const EMPTY: [u8; HEADER_BYTES] = [0; HEADER_BYTES];
+
+/// The default is a frame of whole messages.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Part {
+    pub follows: bool,
+    pub goes_on: bool,
+}
 
 /// Frames back to back, ready for the wire.
 #[derive(Default)]
@@ -34,6 +46,13 @@ impl Frames {
     /// One frame that carries nothing, and shows that its sender is alive.
     pub fn sign_of_life() -> Self {
         Self { bytes: EMPTY.into(), ..Self::default() }
+    }
+
+    /// It counts as a message, and none may be pushed after it.
+    pub fn of_part(Part { follows, goes_on }: Part, contents: &[u8]) -> Self {
+        let header =
+            PART | contents.len() as u32 | (u32::from(follows) * FOLLOWS) | (u32::from(goes_on) * GOES_ON);
+        Self { bytes: [&header.to_le_bytes(), contents].concat(), messages: 1, ..Self::default() }
     }
 
     pub fn bytes(&self) -> &[u8] {
@@ -99,7 +118,7 @@ pub async fn read(
     stream: &mut (impl AsyncRead + Unpin),
     max_bytes: usize,
     on_progress: impl Fn(),
-) -> Result<Option<Vec<u8>>, Error> {
+) -> Result<Option<(Part, Vec<u8>)>, Error> {
     let mut header = EMPTY;
     let arrived = stream.read(&mut header).await?;
     if arrived == 0 {
@@ -107,7 +126,7 @@ pub async fn read(
     }
     stream.read_exact(&mut header[arrived..]).await?;
     let header = u32::from_le_bytes(header);
-    let length = (header & !ANSWER) as usize;
+    let (part, length) = part_and_length(header);
     if length > max_bytes {
         return Err(Error::FrameTooLarge(length));
     }
@@ -122,7 +141,14 @@ pub async fn read(
             on_progress();
         }
     }
-    Ok(Some(contents))
+    Ok(Some((part, contents)))
+}
+
+fn part_and_length(header: u32) -> (Part, usize) {
+    if header & PART != PART {
+        return (Part::default(), (header & !ANSWER) as usize);
+    }
+    (Part { follows: header & FOLLOWS != 0, goes_on: header & GOES_ON != 0 }, (header % GOES_ON) as usize)
 }
 
 #[cfg(test)]
@@ -140,7 +166,7 @@ mod tests {
         }
         let mut wire = frames.bytes();
         for expected in [Some([vec![1; 10], vec![2; FULL_BYTES]].concat()), Some(vec![4; 5]), None] {
-            assert_eq!(read(&mut wire, 2 * FULL_BYTES, || ()).await.unwrap(), expected);
+            assert_eq!(read(&mut wire, 2 * FULL_BYTES, || ()).await.unwrap().map(|it| it.1), expected);
         }
     }
 
@@ -152,7 +178,7 @@ mod tests {
             assert_eq!(frames.mark_as_answer(), is_answer);
             let is_asked = std::cell::Cell::new(false);
             let contents = read(&mut frames.bytes(), FULL_BYTES, || is_asked.set(true)).await.unwrap();
-            assert_eq!((contents, is_asked.get()), (Some(vec![1; length]), !is_answer));
+            assert_eq!((contents, is_asked.get()), (Some((Part::default(), vec![1; length])), !is_answer));
         }
     }
 
@@ -166,10 +192,10 @@ mod tests {
             let (mut wire, mut again) = (AsyncReadExt::chain(first, second), Vec::new());
             loop {
                 match read(&mut wire, MAX_BYTES, || ()).now_or_never().expect("memory never blocks") {
-                    Ok(Some(contents)) => {
+                    Ok(Some((_, contents))) => {
                         assert!(contents.len() <= MAX_BYTES);
                         let header = bytes[again.len()..].first_chunk().copied().unwrap();
-                        assert_eq!((u32::from_le_bytes(header) & !ANSWER) as usize, contents.len());
+                        assert_eq!(part_and_length(u32::from_le_bytes(header)).1, contents.len());
                         again.extend(header.into_iter().chain(contents));
                     }
                     Ok(None) => return assert_eq!(again, bytes),
@@ -177,6 +203,12 @@ mod tests {
                 }
             }
         });
+    }
+
+    #[test]
+    fn the_longest_frame_is_not_taken_for_a_part() {
+        let length = FULL_BYTES + LONGEST_MESSAGE;
+        assert_eq!(part_and_length(length as u32 | ANSWER), (Part::default(), length));
     }
 
     #[tokio::test]

@@ -138,7 +138,7 @@ async fn greet(
     stream.write_all(frames.bytes()).await?;
     stream.flush().await?;
 
-    let encoded = frame::read(stream, GREETING_BYTES, || ()).await?.ok_or(Error::Silent)?;
+    let (_, encoded) = frame::read(stream, GREETING_BYTES, || ()).await?.ok_or(Error::Silent)?;
     // All that follows the version may differ with it.
     let (wire_version, _) = postcard::take_from_bytes(&encoded)?;
     if wire_version != ours.wire_version {

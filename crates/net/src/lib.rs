@@ -3,7 +3,8 @@
 //! Peers are ids and messages are bytes. A message arrives whole, at most once, and in order with the
 //! others on its connection. It is lost only while the link is broken or silent, which is reported. No sender ever
 //! blocks: a connection whose queue overflows, at either end, is reset. Messages that are only *offered* have
-//! room for each [`Flow`] in the queue, and their senders learn when that is short.
+//! room for each [`Flow`] in the queue, and their senders learn when that is short. A *long* offer goes in parts, and keeps no
+//! order with the others.
 
 mod accept;
 mod connection;
@@ -13,6 +14,7 @@ mod dial;
 mod frame;
 mod handshake;
 mod leeway;
+mod parts;
 mod peer;
 mod pulse;
 mod socket;
@@ -24,6 +26,7 @@ mod turnstile;
 use std::net::SocketAddr;
 
 pub use counters::{Counter, Counters};
+pub use frame::FULL_BYTES as PART_BYTES;
 pub use leeway::LEEWAY_WHILE_ALL_ARRIVES;
 pub use transport::{Batch, Flow, Offer, Timing, Transport};
 pub use turnstile::Turnstile;
@@ -115,6 +118,8 @@ pub enum Error {
     Greeting(#[from] postcard::Error),
     #[error("a frame of {0} bytes is over the limit")]
     FrameTooLarge(usize),
+    #[error("a part has come of a message that had not begun")]
+    StrayPart,
     #[error("more was sent than a queue holds")]
     Overflow,
     #[error("the peer does not answer")]

@@ -16,6 +16,7 @@ use crate::detour::Detours;
 use crate::frame::Frames;
 use crate::handshake::Way;
 use crate::leeway::leeway;
+use crate::parts::Outgoing;
 use crate::pulse::SILENCE_LIMIT;
 use crate::transport::{FLOWS, Flow, Offer, Shared, Timing};
 use crate::{Counter, Error, PeerId, dial};
@@ -28,6 +29,8 @@ const SHORT_QUEUE_BYTES: usize = 64 << 10;
 /// Each flow counts apart. While so many bytes of it wait, there is room only for one of at most so many.
 const ROOM_FOR_OFFERS: [(usize, usize); 3] = [(96 << 20, 0), (80 << 20, 256), (OFFERED_BYTES, 8 << 10)];
 const OFFERED_BYTES: usize = 32 << 20;
+/// Long messages count apart. One has room while less than [`OFFERED_BYTES`] wait ahead of it, and all hold less than this.
+const LONG_BYTES: usize = 96 << 20;
 
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(250);
@@ -46,6 +49,7 @@ pub struct Peer {
 struct State {
     address: Option<String>,
     queue: Frames,
+    long: Outgoing,
     carrier: Option<Carrier>,
     dialling: bool,
     /// One attempt to connect is wanted, though no message waits yet.
@@ -117,6 +121,28 @@ impl Peer {
         if is_first && let Some(carrier) = self.carrier() {
             carrier.wake_writer();
         }
+    }
+
+    pub fn offer_long(
+        self: &Arc<Self>,
+        shared: &Arc<Shared>,
+        message: Vec<u8>,
+        receipt: Option<Box<dyn Send>>,
+    ) -> bool {
+        let mut state = self.state.lock();
+        let are_all_full = !state.long.is_empty() && shared.long_bytes.get() >= ALL_QUEUES_BYTES;
+        if are_all_full
+            || state.long.bytes() >= LONG_BYTES
+            || state.long.bytes_ahead_of(message.len()) >= OFFERED_BYTES
+        {
+            return false;
+        }
+        shared.counters.messages_sent.add(1);
+        state.change_long(shared, |long| long.add(message, receipt));
+        self.dial_if_needed(shared, &mut state);
+        drop(state);
+        self.carrier().inspect(|carrier| carrier.wake_writer());
+        true
     }
 
     pub fn offered_bytes(&self) -> [usize; FLOWS] {
@@ -195,6 +221,15 @@ impl Peer {
         }
     }
 
+    /// The same for the next part of a long message.
+    pub fn take_part(&self, shared: &Shared, connection: &Connection) -> Frames {
+        let mut state = self.state.lock();
+        if state.long.is_empty() || !state.is_carrier(connection) {
+            return Frames::default();
+        }
+        state.change_long(shared, Outgoing::next_part)
+    }
+
     /// Makes a new connection the carrier, unless both sides have just dialled at once. Otherwise the peer
     /// has restarted or given the old one up, or a detour is no longer needed.
     pub fn connected(&self, shared: &Shared, connection: &Arc<Connection>, boot: u64) {
@@ -207,6 +242,7 @@ impl Peer {
         if restarted || state.carrier.as_ref().is_none_or(gives_way) {
             state.carrier =
                 Some(Carrier { connection: Arc::downgrade(connection), way, boot, since: Instant::now() });
+            state.long.start_again();
             connection.wake_writer();
             state.reset_if_overflowed();
         }
@@ -223,6 +259,7 @@ impl Peer {
         let mut state = self.state.lock();
         if state.is_carrier(connection) {
             state.carrier = None;
+            state.long.start_again();
             self.dial_if_needed(shared, &mut state);
         }
     }
@@ -236,7 +273,8 @@ impl Peer {
         state.carrier = None;
         state.has_overflowed = false;
         shared.counters.link_failures.add(1);
-        shared.counters.messages_dropped.add(state.take_queue(shared).messages());
+        state.long.start_again();
+        state.drop_waiting(shared);
         let address = state.outage.is_none().then(|| state.address.clone().unwrap_or_default());
         let most = if matches!(error, Error::Busy(_)) { MAX_BUSY_BACKOFF } else { MAX_BACKOFF };
         let report = state.back_off(most.max(self.leeway(shared)));
@@ -257,7 +295,7 @@ impl Peer {
     pub fn lapse(&self, shared: &Shared, connection: Option<&Connection>) {
         let mut state = self.state.lock();
         if state.depends_on(connection) {
-            shared.counters.messages_dropped.add(state.take_queue(shared).messages());
+            state.drop_waiting(shared);
             drop(state);
             shared.handler.on_link_down(self.id);
         }
@@ -295,13 +333,25 @@ impl State {
     }
 
     fn is_stranded(&self) -> bool {
-        self.carrier.is_none() && (self.is_expected || !self.queue.is_empty())
+        self.carrier.is_none() && (self.is_expected || !self.queue.is_empty() || !self.long.is_empty())
     }
 
     fn take_queue(&mut self, shared: &Shared) -> Frames {
         shared.counters.queued_bytes.subtract(self.queue.bytes().len());
         (0..FLOWS).for_each(|flow| shared.offered_bytes[flow].subtract(self.queue.offered[flow]));
         std::mem::take(&mut self.queue)
+    }
+
+    fn drop_waiting(&mut self, shared: &Shared) {
+        let dropped = self.take_queue(shared).messages() + self.change_long(shared, Outgoing::drop_unbegun);
+        shared.counters.messages_dropped.add(dropped);
+    }
+
+    fn change_long<T>(&mut self, shared: &Shared, change: impl FnOnce(&mut Outgoing) -> T) -> T {
+        let (before, result) = (self.long.bytes(), change(&mut self.long));
+        shared.long_bytes.add(self.long.bytes());
+        shared.long_bytes.subtract(before);
+        result
     }
 
     /// Puts off the next attempt, and returns whether it is time to tell the handler again.

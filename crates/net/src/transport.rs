@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 
 use crate::accept::Standing;
-use crate::frame::Frames;
+use crate::frame::{Frames, LONGEST_MESSAGE};
 use crate::handshake::Way;
 use crate::peer::{Peer, room_for_offer};
 use crate::tls::Tls;
@@ -54,6 +54,8 @@ pub struct Shared {
     pub counters: Counters,
     /// That part of all queues.
     pub offered_bytes: [Counter; FLOWS],
+    /// Of all peers' long messages, which are in no queue.
+    pub long_bytes: Counter,
     pub started_at: Instant,
     /// The addresses that this node has itself wanted to reach. Those at any other are strangers.
     pub dialled: RwLock<HashMap<IpAddr, Standing>>,
@@ -71,6 +73,7 @@ impl Transport {
         if config.accepted_secret.iter().chain([&config.secret]).any(|it| it.len() < MIN_SECRET_BYTES) {
             return Err(Error::ShortSecret);
         }
+        assert!(config.max_message_bytes <= LONGEST_MESSAGE, "a frame could not tell its length");
         let address = config.listen;
         let listener = listen(address).map_err(|cause| Error::Listen { address, cause })?;
         let bound = listener.local_addr()?;
@@ -82,6 +85,7 @@ impl Transport {
             handler,
             counters: Counters::default(),
             offered_bytes: Default::default(),
+            long_bytes: Counter::default(),
             started_at: Instant::now(),
             dialled: RwLock::default(),
             detours: detour::Budget::default(),
@@ -106,6 +110,13 @@ impl Transport {
     /// `receipt` is dropped once the message is written or lost, perhaps under the peer's lock.
     pub fn offer(&self, to: PeerId, flow: Flow, write: impl Offer, receipt: Option<Box<dyn Send>>) {
         self.0.peer(to).offer(&self.0, flow, write, receipt);
+    }
+
+    /// Offers one message that is much longer than [`crate::PART_BYTES`], to a peer that is known to understand parts.
+    /// Later messages may overtake it. False if it has no room.
+    pub fn offer_long(&self, to: PeerId, message: Vec<u8>, receipt: Option<Box<dyn Send>>) -> bool {
+        message.len() <= self.0.config.max_message_bytes
+            && self.0.peer(to).offer_long(&self.0, message, receipt)
     }
 
     /// Ticks ten times a second, at the moments when the connections do. Work that goes by it wakes no thread of its own.

@@ -6,10 +6,11 @@ use tidewell_control::Activity;
 use tidewell_gateway::{FIRST_LANE, Gateway};
 use tidewell_model::cluster::{MapChange, Role};
 use tidewell_model::message::CallId;
+use tidewell_model::request::Response;
 use tidewell_model::version::SIXTH;
 use tidewell_model::wire::{self, Label, Sealed};
 use tidewell_model::{ApiError, ErrorCode, Message, NodeId, Text};
-use tidewell_net::{Admission, Batch, Flow, Handler, Offer, PeerId, Timing, Transport};
+use tidewell_net::{Admission, Batch, Flow, Handler, Offer, PART_BYTES, PeerId, Timing, Transport};
 
 use crate::clients::Clients;
 use crate::cores::routing::{is_for_duty, route};
@@ -167,6 +168,9 @@ impl Switchboard {
 
     /// A client's call that has no room is refused here.
     fn send_away(&self, to: NodeId, message: &Message, receipt: Option<Box<dyn Send>>) {
+        if let Some(id) = self.long_answer(message) {
+            return self.send_in_parts(to, id, message, receipt);
+        }
         let (transport, mut has_room) = (&self.parts().transport, true);
         let Some(flow) = flow_of(message) else {
             return transport.send(to.0, |frame| self.sent.encode(message, frame));
@@ -180,6 +184,23 @@ impl Switchboard {
             (has_room, flow, message)
         {
             self.send(self.me, refusal(*id));
+        }
+    }
+
+    /// The call that `message` answers, if it has so many documents for a client that others should not wait behind it.
+    fn long_answer(&self, message: &Message) -> Option<CallId> {
+        let Message::Reply { id, result: Ok(Response::Docs(_) | Response::PinnedDocs(..)) } = message else {
+            return None;
+        };
+        let is_long = id.lane >= FIRST_LANE && wire::size_of(message) > 2 * PART_BYTES;
+        (is_long && self.parts().membership.version() >= SIXTH).then_some(*id)
+    }
+
+    fn send_in_parts(&self, to: NodeId, id: CallId, answer: &Message, receipt: Option<Box<dyn Send>>) {
+        let mut bytes = Vec::new();
+        self.sent.encode(answer, &mut bytes);
+        if !self.parts().transport.offer_long(to.0, bytes, receipt) {
+            self.send_away(to, &refusal(id), None);
         }
     }
 
@@ -214,6 +235,10 @@ impl Switchboard {
     fn send_batch(&self, mut batch: Batch<'_>, mut messages: Vec<(NodeId, Message)>) {
         messages.retain(|(to, message)| {
             if *to != self.me
+                && let Some(id) = self.long_answer(message)
+            {
+                self.send_in_parts(*to, id, message, None);
+            } else if *to != self.me
                 && let Some(flow) = flow_of(message)
             {
                 batch.offer(to.0, flow, offer(&self.sent, message));

@@ -210,3 +210,26 @@ fn large_answers_to_many_clients_break_no_link() {
     assert_eq!(link_failures(), before);
     assert_unharmed(&bystander);
 }
+
+#[test]
+fn answers_that_cross_a_link_in_parts_arrive_whole() {
+    let space = Space::on(bystander().cluster, "reader");
+    let text = |number: usize| json!(format!("{number:05}").repeat(190_000));
+    (0..12).for_each(|number| _ = space.put(&format!("d{number}"), text(number)));
+    std::thread::scope(|scope| {
+        for count in [12, 1, 5, 2] {
+            let space = &space;
+            scope.spawn(move || {
+                let ids = Vec::from_iter((0..count).map(|number| format!("d{number}")));
+                // Requests take the nodes in turn, and only one has the data.
+                for _ in 0..4 {
+                    let docs = space.send("POST read", json!({ "ids": ids })).is(200)["docs"].take();
+                    assert!(
+                        crate::support::each(&docs, "value")
+                            == (0..count).map(text).collect::<serde_json::Value>()
+                    );
+                }
+            });
+        }
+    });
+}

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::StreamExt;
-use futures_util::future::try_join_all;
 use futures_util::stream::unfold;
 use serde_json::json;
 use tidewell_model::Millis;
@@ -33,8 +32,6 @@ pub enum Trouble {
     LostMachine,
     /// The clients post so many times as often, for a while. Posts count only from this long after that.
     Overload(u32, Duration),
-    /// Another space has two reads of 30 MB under way, which is as many as a real link takes.
-    LargeReads,
 }
 
 /// Counts the `posts`, those that `failed`, and their `longest wait`, and whether the fleet had `settled under load`
@@ -168,20 +165,6 @@ impl<'a> Clients<'a> {
                 sleep(rest).await;
                 anyhow::ensure!(self.answers.borrow().iter().any(|it| !it.is_done), "that was no overload");
                 return Ok(self.world.elapsed());
-            }
-            Trouble::LargeReads => {
-                let ids = Vec::from_iter((0..30).map(|number| format!("doc{number}")));
-                for id in &ids {
-                    self.client.commit("large", &json!({ "set": { id: "x".repeat(1_000_000) } }), id).await?;
-                }
-                sleep(CALM).await;
-                let read =
-                    Request::in_space(hyper::Method::POST, "large", "read").json(&json!({ "ids": ids }));
-                let began = self.world.elapsed();
-                for node in 0..2 {
-                    try_join_all([(); 2].map(|()| self.client.send(node, &read))).await?;
-                }
-                return Ok(began);
             }
         }
         Ok(began)

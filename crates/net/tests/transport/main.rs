@@ -2,6 +2,7 @@
 
 mod crowd;
 mod detours;
+mod long;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
