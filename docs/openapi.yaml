@@ -88,6 +88,31 @@ paths:
 
   /v1/spaces/{space}/events:
     parameters: [$ref: "#/components/parameters/space"]
+    get:
+      operationId: findEvent
+      summary: The event that this user has posted under an idempotency key. A batch's key finds its first new event. Asking does not use the key up
+      parameters: [{ name: key, in: query, required: true, schema: { type: string, minLength: 1, maxLength: 256 } }]
+      responses:
+        "200":
+          description: That event, or none if no post under the key has been accepted so far
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [events]
+                properties:
+                  events:
+                    type: array
+                    maxItems: 1
+                    items:
+                      type: object
+                      required: [id, seq, status]
+                      properties:
+                        id: { type: string }
+                        seq: { type: integer, format: int64 }
+                        status: { enum: [accepted, done, failed] }
+                        commitSeq: { type: integer, format: int64 }
+        default: { $ref: "#/components/responses/Error" }
     post:
       operationId: postEvents
       summary: Post events in their order, all or none

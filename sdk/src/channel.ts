@@ -22,6 +22,8 @@ export interface Channel {
   watch(id: number, subject: { fields: string }): void;
   reach(id: number, seq: number): void;
   cancel(id: number): void;
+  /** A request, if the channel is a way to the node that others do not take. */
+  get?(id: number, path: string): void;
 }
 
 export interface Hearer {
@@ -157,5 +159,6 @@ function channelOver(socket: InstanceType<WebSocketClass>): Channel {
     watch: (id, subject) => socket.send(`{"id":${id},${subject.fields}}`),
     reach: (id, reach) => send({ id, reach }),
     cancel: (id) => send({ id, cancel: true }),
+    get: (id, path) => send({ id, method: "GET", path }),
   };
 }

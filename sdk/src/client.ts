@@ -83,7 +83,7 @@ export class Client {
     const lookout = new Lookout(nodes, { fetch, Socket });
     this.#transport = new Transport(nodes, tokens, this.#carrier, tenants, lookout, options.timeoutMs);
     this.#live = new Live(nodes, tokens, tenants, { fetch, Socket }, lookout, this.#transport.timeoutMs);
-    this.#optimism = new Optimism(this.#transport, this.#live, (seq) => this.#onCommit(seq));
+    this.#optimism = new Optimism(this.space, this.#transport, this.#live, (seq) => this.#onCommit(seq));
   }
 
   /** A deployed program. Give `typeof` its default export, from an `import type`, to have it typed. */

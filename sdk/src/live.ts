@@ -14,7 +14,7 @@ import { Rebuffs } from "./rebuffs.js";
 import { refusal } from "./refusal.js";
 import type { Lookout } from "./silence.js";
 import type { Tenants } from "./tenants.js";
-import { after, backoffMs, LOST_MS, now } from "./timing.js";
+import { after, backoffMs, LOST_MS, now, Stop, within } from "./timing.js";
 import { type Token, type Tokens, tenantOf } from "./tokens.js";
 import type { Watch } from "./watch.js";
 
@@ -64,6 +64,8 @@ interface Link {
   takesOlder?: boolean;
   /** The watches that have been sent, by id. */
   sent: Map<number, Watch>;
+  /** What takes the answer to each request, by id. */
+  asked: Map<number, (answer: Untyped) => void>;
   stopWatchdog?: () => void;
   stopRenewal?: () => void;
 }
@@ -145,6 +147,21 @@ export class Live {
     for (const watch of this.#watches.keys()) this.remove(watch);
   }
 
+  /** Makes a request over the watches' WebSocket, if they have one under that token. Gives the body of a success. */
+  get(path: string, token: string): Promise<Untyped> | undefined {
+    const [link, id] = [this.#link, ++this.#lastId];
+    if (!link?.channel?.get || link.token !== token) return undefined;
+    link.channel.get(id, path);
+    const answer = within<Untyped>(
+      LOST_MS,
+      new Stop(),
+      () => new Promise((take) => link.asked.set(id, take)),
+    );
+    return answer
+      .finally(() => link.asked.delete(id))
+      .then(({ status, body }) => (status === 200 ? body : Promise.reject(refusal(status, body?.error))));
+  }
+
   #failAll(error: Error): void {
     const watches = [...this.#watches.keys()];
     this.clear();
@@ -152,7 +169,7 @@ export class Live {
   }
 
   #connect(): void {
-    const link: Link = { url: this.nodes.current, startedAt: now(), sent: new Map() };
+    const link: Link = { url: this.nodes.current, startedAt: now(), sent: new Map(), asked: new Map() };
     this.#link = link;
     this.#stopPause = undefined;
     this.#expect(link, 0);
@@ -235,6 +252,8 @@ export class Live {
     link.takesOlder ??= this.#wasStale;
     this.#wasStale = false;
     if (!message) return;
+    const take = link.asked.get(message.id);
+    if (take) return void take(message);
     const watch = link.sent.get(message.id);
     if (message.status === 200) link.isAdmitted = true;
     else if (message.status === 401 && verdictOf(message) === "refused") {

@@ -11,7 +11,7 @@ import { newAborter } from "./platform.js";
 import { Recent } from "./recent.js";
 import { finalRefusals } from "./refusal.js";
 import type { Optimistic } from "./remote.js";
-import { backoffMs, Stop, sleep } from "./timing.js";
+import { backoffMs, LOST_MS, now, Stop, sleep } from "./timing.js";
 import type { Caller } from "./tokens.js";
 import { barOf, type Terms, type Transport } from "./transport.js";
 import type { Watch } from "./watch.js";
@@ -22,6 +22,8 @@ const SLICE_GROWTH = 1.2;
 /** A pursuit looks this often whether anything is still watched. */
 const ROUND_MS = 10_000;
 const BLOCKED_ROUND_MS = 3000;
+/** After one that has failed, as all do until an upgrade from a35585d0 is finalized. */
+const INQUIRY_PAUSE_MS = 2000;
 const MOST_COMMITTED_KEYS = 10_000;
 
 interface Open {
@@ -40,6 +42,8 @@ interface Open {
   /** A proxy has refused its last attempt. */
   isBlocked?: boolean;
   eventId?: string;
+  /** The node is not asked about its key before then. */
+  inquiryAt?: number;
   stopPursuit?: (() => void) | undefined;
 }
 
@@ -54,6 +58,7 @@ export class Optimism {
   readonly #arriving: Edit[] = [];
 
   constructor(
+    private readonly space: string,
     private readonly transport: Transport,
     private readonly live: Live,
     private readonly onUnheardCommit: (seq: number) => void,
@@ -62,6 +67,10 @@ export class Optimism {
   /** A watch's first state has every commit that is known by now, so it needs only the open edits. */
   welcome(watch: Watch): void {
     for (const { edit } of [...this.#open.values()]) if (edit) watch.addEdit(edit);
+    watch.onUnclear = (edits) => {
+      const unclear = new Set<Edit | undefined>(edits);
+      for (const open of this.#open.values()) if (unclear.has(open.edit)) void this.#inquire(open);
+    };
     // By then the watch has started.
     void Promise.resolve().then(() => this.#tend());
   }
@@ -142,11 +151,8 @@ export class Optimism {
       return Math.min(FIRST_SLICE_MS * SLICE_GROWTH ** slices++, WAIT_SLICE_MS / 3);
     };
     const onUnfinished = () => {
-      const { edit } = open;
       open.turn.onAccepted();
-      if (!edit) return;
-      edit.absentThrough = Math.max(edit.absentThrough, seqAtAsking);
-      this.live.each((watch) => watch.review(edit));
+      this.#noteAbsence(open, seqAtAsking);
     };
     const waiting = { ...terms, nextSliceMs, onUnfinished };
     const done = await (id === undefined
@@ -154,6 +160,32 @@ export class Optimism {
       : follow(this.transport, id, { id, status: "accepted" }, waiting));
     this.#end(open, done.commitSeq);
     return done;
+  }
+
+  /** Asks what has become of its key, by the way that still brings the watches their states. Only the edit goes by the answer. */
+  async #inquire(open: Open): Promise<void> {
+    if (now() < (open.inquiryAt ?? 0)) return;
+    open.inquiryAt = Infinity;
+    const [{ request, caller }, seqAtAsking] = [open, this.live.newestSeq];
+    const path = `/v1/spaces/${this.space}/events?key=${encodeURIComponent(request.key)}`;
+    try {
+      const token = await caller.token();
+      const terms = this.transport.terms({ timeoutMs: LOST_MS }, caller);
+      const { events } = await (this.live.get(path, token.text) ??
+        this.transport.request({ path, gives: "events" }, terms));
+      const { status = "accepted", commitSeq } = events[0] ?? {};
+      if (status === "accepted") this.#noteAbsence(open, seqAtAsking);
+      else this.#hide(open, commitSeq);
+      open.inquiryAt = 0;
+    } catch {
+      open.inquiryAt = now() + INQUIRY_PAUSE_MS;
+    }
+  }
+
+  #noteAbsence({ edit }: Open, throughSeq: number): void {
+    if (!edit) return;
+    edit.absentThrough = Math.max(edit.absentThrough, throughSeq);
+    this.live.each((watch) => watch.review(edit));
   }
 
   /** Only a node's last word ends a call, or the application's, if it `givesUp` one that is not accepted. */

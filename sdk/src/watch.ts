@@ -1,7 +1,7 @@
 // What one watcher is shown, across connections: a committed state, with the edits that it lacks.
 //
-// A state that may or may not have an edit's writes waits until the call's answer tells. Shown with the
-// edit, it could have that twice, and shown without, it could flicker.
+// A state that may or may not have an edit's writes waits until the call's answer tells, or an inquiry does.
+// Shown with the edit, it could have that twice, and shown without, it could flicker.
 import { applied, areAlike, type Changes, type Edit } from "./edit.js";
 import { TidewellError } from "./errors.js";
 import { parse, stringify } from "./json.js";
@@ -44,6 +44,8 @@ export interface Update {
 const MOST_WAITING = 32;
 /** Committed edits that change nothing here cost the cluster nothing, until this many have gathered. */
 const MOST_IDLE_EDITS = 16;
+/** A state that has waited this long has the node asked about the calls, and again at this interval. */
+const INQUIRY_MS = 500;
 /** A slow event holds a state back for less. */
 const STANDSTILL_MS = 3000;
 
@@ -58,6 +60,8 @@ export class Watch {
   onAdvance: (() => void) | undefined;
   /** An edit gives way to a state that has its commit. */
   onCommit: (() => void) | undefined;
+  /** A state has long waited to learn whether it has these edits. */
+  onUnclear: ((edits: Edit[]) => void) | undefined;
   readonly #subject: Subject;
   readonly #edits = new Map<Edit, Changes>();
   /** States newer than `#committed`, oldest first. */
@@ -202,12 +206,23 @@ export class Watch {
   #noteStandstill(hasMoved: boolean): void {
     if (hasMoved) this.#endStandstill();
     if (this.#standstill || !this.#isLive || this.#waiting.length === 0) return;
-    const stop = after(STANDSTILL_MS, () => {
-      this.#standstill = { stop, isTold: true };
-      const cause = new TidewellError("unavailable", "an optimistic call that edits the watch has no answer");
-      shielded(() => this.options.onStatus?.(false, cause));
-    });
-    this.#standstill = { stop };
+    const standstill = { stop() {}, isTold: false };
+    const wait = (waitedMs: number) => {
+      standstill.stop = after(INQUIRY_MS, () => {
+        wait(waitedMs + INQUIRY_MS);
+        const seq = this.#newest?.seq ?? 0;
+        this.onUnclear?.([...this.#edits.keys()].filter((edit) => edit.isIn(seq) === undefined));
+        if (standstill.isTold || waitedMs + INQUIRY_MS < STANDSTILL_MS) return;
+        standstill.isTold = true;
+        const cause = new TidewellError(
+          "unavailable",
+          "an optimistic call that edits the watch has no answer",
+        );
+        shielded(() => this.options.onStatus?.(false, cause));
+      });
+    };
+    this.#standstill = standstill;
+    wait(0);
   }
 
   #endStandstill(): void {

@@ -3,7 +3,6 @@ import { after, type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Optimistic, RejectedError, UnavailableError } from "tidewell";
 import WebSocket from "ws";
-import { knownIssue } from "./known-issue.js";
 import { pretendNode } from "./pretend.js";
 import type Sample from "./sample.js";
 import { Cluster, eventually, ROOT, run } from "./support.js";
@@ -26,11 +25,13 @@ class Refused extends WebSocket {
 /** Three watches of the count, with all that each has shown. `link.post` decides what happens to a call. */
 async function open(t: TestContext, Socket: typeof Refused = WebSocket) {
   const space = await cluster.space();
-  const link = { post: (send: () => Promise<Response>) => send() };
+  const link = { post: (send: () => Promise<Response>) => send(), dropsOthers: false };
   const client = cluster.client(space, {
     WebSocket: Socket,
-    fetch: (url, init) =>
-      `${url}`.includes("/streams/") ? link.post(() => fetch(url, init)) : fetch(url, init),
+    fetch: (url, init) => {
+      if (`${url}`.includes("/streams/")) return link.post(() => fetch(url, init));
+      return link.dropsOthers ? Promise.reject(new Error("lost")) : fetch(url, init);
+    },
   });
   t.after(() => client.close());
   const sample = client.program<typeof Sample>("sample");
@@ -145,22 +146,58 @@ test("over a slow link without a WebSocket, watches begin though others keep beg
   assert.ok(await Promise.race([begin(), sleep(20_000, false, { ref: false })]));
 });
 
-knownIssue(
-  "known_issue_watches_stand_still_while_a_call_that_edits_them_has_no_answer",
-  /stood still/,
-  async (t) => {
-    const { sample, other, link, shown } = await open(t);
+for (const [way, Socket] of [
+  ["a WebSocket", WebSocket],
+  ["HTTP", Refused],
+] as const) {
+  test(`watches go on while a call that edits them gets no answer, over ${way}`, async (t) => {
+    const { sample, other, link, allShow, hasShown } = await open(t, Socket);
     link.post = () => Promise.reject(new Error("lost"));
-    await other.put("count", 10);
-    await eventually("the write", () => shown[0].at(-1) === 10);
-    const call = sample.call("add", { by: 1 }, { optimistic: adding(1), timeoutMs: 1500 });
-    await Promise.all([other.put("count", 20), assert.rejects(call, UnavailableError)]);
-    assert.equal(shown[0].at(-1), 21, "the watch stood still");
-  },
-);
+    link.dropsOthers = Socket === WebSocket;
+    const call = sample.call("add", { by: 1 }, { optimistic: adding(1), key: "a+b&c%20#" });
+    await other.put("count", 20);
+    await allShow(21);
+    let hasArrived = false;
+    link.post = async (send) => {
+      await send();
+      hasArrived = true;
+      throw new Error("lost");
+    };
+    await eventually("the post", () => hasArrived);
+    await eventually("the event", async () => (await other.get("count")) === 21);
+    await other.put("count", 30);
+    await allShow(30);
+    [link.post, link.dropsOthers] = [(send) => send(), false];
+    await call;
+    await hasShown(0, 1, 21, 30);
+  });
+}
+
+test("the edit of a call that fails unheard is taken back", async (t) => {
+  const { sample, other, link, allShow, hasShown } = await open(t);
+  let hasArrived = false;
+  link.post = async (send) => {
+    hasArrived = (await send()).status === 422;
+    throw new Error("lost");
+  };
+  const call = sample.call("add", { by: -1 }, { optimistic: adding(-1) });
+  await eventually("the failure", () => hasArrived);
+  await other.put("count", 20);
+  await allShow(20);
+  link.post = (send) => send();
+  await assert.rejects(call, RejectedError);
+  await hasShown(0, -1, 20);
+});
+
+/** Its inquiries fail, as before an upgrade is finalized. */
+class Unanswered extends WebSocket {
+  override send(text: string): void {
+    super.send(text.replace("/events?key=", "/unknown?key="));
+  }
+}
 
 test("a watch that stands still for a call's answer says that it is not current", async (t) => {
-  const { client, sample, other, link, allShow } = await open(t);
+  const { client, sample, other, link, allShow } = await open(t, Unanswered);
   const statuses: boolean[] = [];
   client.watch({ ids: ["count"] }, () => {}, { onStatus: (isLive) => statuses.push(isLive) });
   await eventually("the first state", () => statuses.length > 0);

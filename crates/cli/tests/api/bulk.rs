@@ -229,3 +229,27 @@ fn the_command_names_a_refused_line_and_goes_on_without_posting_twice() {
     assert_eq!(stdout(&post(note(1_100, None), &["--from-line", "1002"])).trim(), "Events accepted: 101");
     assert_eq!(order(&space), (0..=1_100).collect::<Value>());
 }
+
+#[test]
+fn a_user_finds_an_event_by_their_own_key_and_uses_no_key_up() {
+    let space = Space::running(NOTES);
+    let [ada, bob] = ["ada", "bob"].map(|user| space.as_user(user, "post"));
+    let find = |user: &Space, key: &str| user.get(&format!("events?key={key}")).is(200)["events"].take();
+    assert_eq!(find(&ada, "a%2B"), json!([]));
+    let done =
+        ada.send_with("POST programs/p/streams/note?wait=90", &[("idempotency-key", "a+")], "1").is(200);
+    let shown =
+        json!([{ "id": done["id"], "seq": done["seq"], "status": "done", "commitSeq": done["commitSeq"] }]);
+    assert_eq!([find(&ada, "a%2B"), find(&bob, "a%2B")], [shown, json!([])]);
+
+    post_all(&ada, Some("whole"), &[json!({ "program": "p", "stream": "go", "key": "b" })]).is(202);
+    space.wait_until_drained();
+    space.send_with("POST commit", &[("idempotency-key", "c")], "{}").is(200);
+    assert_eq!(each(&find(&ada, "b"), "status"), json!(["failed"]));
+    assert_eq!([find(&ada, "whole"), find(&space, "c")], [find(&ada, "b"), json!([])]);
+
+    ada.get("events").fails(400, "bad_request");
+    ada.get(&format!("events?key={}", "k".repeat(257))).fails(400, "bad_request");
+    ada.get("events?key=00000000-0001-7000-8000-000000000000").fails(400, "key_expired");
+    space.as_user("eve", "read").get("events?key=a").fails(403, "forbidden");
+}

@@ -9,14 +9,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::StatusCode;
+use serde_json::json;
 use tidewell_model::event::EventStatus;
 use tidewell_model::program::check_open_to_clients;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::seniority::RequestTag;
+use tidewell_model::version::SIXTH;
 use tidewell_model::{ApiError, Cause, ErrorCode, Json, Millis, ShownCause, Text, limits};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use super::{Answer, Scope, name};
+use super::{Answer, Scope, name, ok};
 use crate::auth::Right;
 use crate::calls::wrong_response;
 use crate::http::{JSON, Reply, Upload, bad_request, decode, parse_param, query_params, reply_of};
@@ -111,6 +113,29 @@ pub async fn get(scope: &Scope<'_>, id: &str) -> Answer {
         &as_disclosed(scope, wait_for(scope, status, until).await),
         cause.as_ref(),
     ))
+}
+
+/// Lists the event that the caller has posted under a key. None is no 404, which a proxy or an older node could give too.
+pub async fn find(scope: &Scope<'_>) -> Answer {
+    scope.claims.require_any(Right::Post)?;
+    let [key] = query_params(scope.query, ["key"])?;
+    let key = key.filter(|it| it.len() <= limits::KEY_BYTES);
+    let key =
+        key.ok_or_else(|| bad_request(format!("`key` must be 1 to {} bytes long", limits::KEY_BYTES)))?;
+    if scope.gateway.backend.version() < SIXTH {
+        return Err(bad_request("finding an event by its key needs the upgrade to be finalized"));
+    }
+    let request = Request::FindPost { user: scope.claims.caller().name().clone(), key: (*key).into() };
+    let found = match scope.ask(request).await? {
+        Response::Done => None,
+        response => Some(event_status(response)?),
+    };
+    let shown = found.map(|EventStatus { id, seq, finished, .. }| match finished {
+        None => json!({ "id": id.to_string(), "seq": seq, "status": "accepted" }),
+        Some((Ok(_), at)) => json!({ "id": id.to_string(), "seq": seq, "status": "done", "commitSeq": at }),
+        Some((Err(_), _)) => json!({ "id": id.to_string(), "seq": seq, "status": "failed" }),
+    });
+    Ok(ok(&json!({ "events": shown.as_slice() })))
 }
 
 /// An empty body is the payload `null`.

@@ -383,6 +383,7 @@ async fn follow_in_space(scope: &Scope<'_>, route: SpaceRoute<'_>, body: &mut Up
         SpaceRoute::Status => status::space(scope).await,
         SpaceRoute::Post { program, stream } => events::post(scope, program, stream, body).await,
         SpaceRoute::Query { program, name } => queries::ask(scope, program, name, body).await,
+        SpaceRoute::FindPost => events::find(scope).await,
         SpaceRoute::Event(id) => events::get(scope, id).await,
         SpaceRoute::Trace(id) => trace::get(scope, id).await,
         SpaceRoute::Programs => programs::list(scope).await,

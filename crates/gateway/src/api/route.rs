@@ -72,6 +72,7 @@ pub enum SpaceRoute<'a> {
         program: &'a str,
         name: &'a str,
     },
+    FindPost,
     Event(&'a str),
     Trace(&'a str),
     Programs,
@@ -284,6 +285,7 @@ impl<'a> Route<'a> {
                         | Timers
                         | Schedules
                         | Requests
+                        | FindPost
                         | Event(_)
                         | Programs
                         | Graph
@@ -319,6 +321,7 @@ impl<'a> SpaceRoute<'a> {
             ("GET", [""]) => Self::Status,
             ("DELETE", [""]) => Self::DeleteSpace,
             ("POST", ["events"]) => Self::PostAll,
+            ("GET", ["events"]) => Self::FindPost,
             ("GET", ["events", id]) => Self::Event(id),
             ("GET", ["events", id, "trace"]) => Self::Trace(id),
             ("GET", ["programs"]) => Self::Programs,
@@ -361,7 +364,7 @@ impl<'a> SpaceRoute<'a> {
             Self::Post { .. } => crate::metrics::POST,
             Self::PostAll => "batch",
             Self::Query { .. } => "read",
-            Self::Event(_) => "event",
+            Self::FindPost | Self::Event(_) => "event",
             Self::Trace(_) => "trace",
             Self::Programs | Self::Program(_) | Self::Graph => "programs",
             Self::Deploy(_) | Self::DeployAll | Self::RemoveProgram(_) | Self::Upgrade => "deploy",

@@ -160,6 +160,8 @@ pub enum Request {
     PostAll(Arc<Batch>),
     /// `Cleared`. Only with a guard, and from version 6.
     ClearFailures(Box<Clearing>),
+    /// `Event`, or `Done` if no post under the user's key has been accepted. It leaves the key unused. From version 6.
+    FindPost { user: Text, key: Text },
 }
 
 impl Request {

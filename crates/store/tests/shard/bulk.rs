@@ -104,11 +104,25 @@ fn a_step_that_its_leader_does_not_outlive_counts_and_retries_each_failure_once(
 }
 
 #[test]
+fn a_post_is_found_by_its_key_under_the_next_leader_and_while_the_time_is_unknown() {
+    in_every_mode(|world| {
+        world.install("a");
+        let find = || Request::FindPost { user: "ann".into(), key: "k".into() };
+        assert_eq!(world.ok("a", find()), Response::Done);
+        let accepted = world.ok("a", post("1", Some("k"), 0));
+        world.change_leader();
+        world.now.is_unknown = true;
+        assert_eq!(world.ok("a", find()), accepted);
+    });
+}
+
+#[test]
 fn a_mistyped_name_does_not_become_a_space() {
     let world = &mut World::with_executors(Mode::Warm, 1);
     with_two_failures(world);
     world.ok("b", all(Remedy::Retry, "k"));
     assert!(world.call("c", batch(Some("k"), &[None])).is_err());
+    world.ok("d", Request::FindPost { user: "ann".into(), key: "k".into() });
     world.pass(100);
     assert_eq!(crate::intake::listed(world), Ok(1));
 }

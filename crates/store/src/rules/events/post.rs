@@ -2,7 +2,7 @@
 
 use tidewell_model::event::{EventId, EventStatus, Source};
 use tidewell_model::program::check_open_to_clients;
-use tidewell_model::{ApiError, Cause, ErrorCode, Json, Leadership, Name, Text, User, mark};
+use tidewell_model::{ApiError, Cause, ErrorCode, Json, Leadership, Name, Seq, Text, User, mark};
 
 use super::idempotency::KeyClaim;
 use crate::format::rows::{FirstAnswer, STAMPED_KEYS};
@@ -43,13 +43,7 @@ impl Edit<'_, part::Posts> {
                 }
                 _ => return Err(STAMPED_KEYS.malformed()),
             };
-            let id = EventId::Local { space: self.space().clone(), seq, leadership };
-            // The key of a client whose clock is ahead outlives the outcome.
-            let expired = || {
-                let message = format!("this key's event \"{id}\" has finished, and its outcome has expired");
-                Problem::refused(ErrorCode::KeyExpired, message)
-            };
-            return self.outcomes().find_event(&id, None)?.map(Ok).ok_or_else(expired);
+            return self.status_of_posted(seq, leadership).map(Ok);
         }
         match self.check_stream(&program, &stream) {
             Err(Problem::Refused(error)) if error.code == ErrorCode::NotFound && claim.is_some() => {
@@ -62,6 +56,30 @@ impl Edit<'_, part::Posts> {
         self.queue().check_backlog(std::slice::from_ref(&program), &user, key.as_ref())?;
         self.quota().check_room_for_event(&program)?;
         self.accept_post(Post { program, stream, payload, user, key, cause }, claim).map(Ok)
+    }
+
+    pub fn find_post(&mut self, user: &Text, key: &Text) -> Result<Option<EventStatus>> {
+        let claim = KeyClaim::with_fingerprint(user, key, 0);
+        match self.keys().earlier_use(&claim)?.map(|it| it.answer) {
+            Some(FirstAnswer::Posted(seq, leadership)) => self.status_of_posted(seq, leadership).map(Some),
+            // As early formats keep a post, and all keep a commit.
+            Some(FirstAnswer::Seq(seq)) => {
+                let id = EventId::Local { space: self.space().clone(), seq, leadership: Leadership::NONE };
+                self.outcomes().find_event(&id, Some(user))
+            }
+            Some(_) => Ok(None),
+            None => self.check_is_young(&claim).map(|()| None),
+        }
+    }
+
+    fn status_of_posted(&mut self, seq: Seq, leadership: Leadership) -> Result<EventStatus> {
+        let id = EventId::Local { space: self.space().clone(), seq, leadership };
+        // The key of a client whose clock is ahead outlives the outcome.
+        let expired = || {
+            let message = format!("this key's event \"{id}\" has finished, and its outcome has expired");
+            Problem::refused(ErrorCode::KeyExpired, message)
+        };
+        self.outcomes().find_event(&id, None)?.ok_or_else(expired)
     }
 
     pub(super) fn accept_post(

@@ -135,6 +135,12 @@ impl Shard {
                 Ok(Some(Response::Accepted(places)))
             }
             Request::Hook(delivery) => self.take_webhook(call, &delivery),
+            Request::FindPost { user, key } => {
+                match self.edit(call.context, call.space, |edit| edit.posts().find_post(&user, &key))? {
+                    Some(status) => self.answer_or_wait(call, status, 0),
+                    None => Ok(Some(Response::Done)),
+                }
+            }
             Request::Event { id, only_for, wait } => self.event(call, id, only_for, wait),
 
             Request::Read(selection) => self.read(call, selection),
