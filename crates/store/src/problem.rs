@@ -31,6 +31,11 @@ impl Problem {
         Self::refused(ErrorCode::NotFound, message)
     }
 
+    /// The same request may succeed later.
+    pub fn overloaded(message: impl Into<String>) -> Self {
+        Self::refused(ErrorCode::Overloaded, message)
+    }
+
     pub fn time_in_doubt() -> Self {
         Self::refused(ErrorCode::Unavailable, "this depends on the time, and too few machines agree on it")
     }

@@ -21,6 +21,11 @@ impl<Key, Row, Owner> Family<Key, Row, Owner> {
         Self { table, tag, kind, types: PhantomData }
     }
 
+    /// What tells its rows from all others of their space.
+    pub const fn place(&self) -> (Table, u8) {
+        (self.table, self.tag)
+    }
+
     /// A row's own key, if it is of this family. `key` is what follows its space's name.
     pub fn own_key<'a>(&self, table: Table, key: &'a [u8]) -> Option<&'a [u8]> {
         key.strip_prefix(&[self.tag]).filter(|_| table == self.table)

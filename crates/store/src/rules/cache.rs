@@ -86,8 +86,8 @@ impl Cache {
         weight
     }
 
-    pub(super) fn event(&self, seq: Seq) -> Option<&Event> {
-        self.events.get(&seq).map(Arc::as_ref)
+    pub(super) fn event(&self, seq: Seq) -> Option<&Arc<Event>> {
+        self.events.get(&seq)
     }
 
     pub(super) fn take_event(&mut self, seq: Seq) -> Option<Arc<Event>> {

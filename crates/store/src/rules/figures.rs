@@ -43,7 +43,6 @@ impl Edit<'_, part::Values> {
     }
 
     pub fn refresh_figures(&mut self) -> Result<()> {
-        self.quota().recount_if_outdated()?;
         if !std::mem::take(self.header.failures_uncounted_mut()) {
             return Ok(());
         }

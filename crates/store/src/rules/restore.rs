@@ -99,7 +99,7 @@ impl Edit<'_, part::Restore> {
     /// Retryable, since a compaction that has fallen behind the restore soon makes room.
     pub(super) fn check_disk(&self) -> Result<()> {
         match self.setting.lacks_disk {
-            true => Err(Problem::refused(ErrorCode::Overloaded, "the disk of a store is nearly full")),
+            true => Err(Problem::overloaded("the disk of a store is nearly full")),
             false => Ok(()),
         }
     }

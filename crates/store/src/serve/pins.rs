@@ -210,10 +210,7 @@ impl Pins {
             && make_room(HEAVY_EXPORTS, &is_heavy, false)
             && make_room(EXPORTS, &is_export, false);
         if !has_room {
-            return Err(Problem::refused(
-                ErrorCode::Overloaded,
-                "the store keeps too many snapshots already",
-            ));
+            return Err(Problem::overloaded("the store keeps too many snapshots already"));
         }
         ended.sort_unstable();
         ended.into_iter().rev().for_each(|at| drop(all.remove(at)));

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewell_model::load::Versioned;
 use tidewell_model::storage::HashRange;
 use tidewell_model::watch::{ChannelId, Continuation, Position, Push, Target, TargetMap};
-use tidewell_model::{BootId, DocId, ErrorCode, HashMap, Message, Millis, Name, NodeId};
+use tidewell_model::{BootId, DocId, HashMap, Message, Millis, Name, NodeId};
 
 use crate::Action;
 use crate::context::Asker;
@@ -131,7 +131,7 @@ impl Channels {
         let in_space = self.spaces.get(space).map_or(0, |watched| watched.bytes);
         if in_space + more > SPACE_BYTES || self.bytes + more > MAX_BYTES {
             let message = "too many different ids and prefixes are being watched in the space or its shard";
-            return Err(Problem::refused(ErrorCode::Overloaded, message));
+            return Err(Problem::overloaded(message));
         }
         Ok(())
     }

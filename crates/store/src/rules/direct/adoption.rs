@@ -95,7 +95,7 @@ impl Edit<'_, part::Programs> {
     fn plan_adoption(&mut self, release: &Release, old: &Adopted) -> Result<(Vec<Replacement>, Adopted)> {
         // It stores no code, and a space without room must still be able to leave the release that fills it.
         match self.header.cold.life.is_in_use {
-            true => self.waive_quota(),
+            true => self.quota().waive(),
             false => self.quota().check_room()?,
         }
         let (mut replacements, mut programs) = (Vec::new(), BTreeMap::new());

@@ -9,7 +9,7 @@ use std::ops::Bound;
 use tidewell_model::feed::{Change, FeedItem};
 use tidewell_model::program::Program;
 use tidewell_model::wave::{IdRange, ReadSet};
-use tidewell_model::{DocId, ErrorCode, HashSet, Json, Name, Seq};
+use tidewell_model::{DocId, HashSet, Json, Name, Seq};
 
 use super::merges::Step;
 use crate::format::rows::CHANGES;
@@ -104,7 +104,7 @@ impl<P> Edit<'_, P> {
         }
         let message =
             format!("the space's executor is over {} MiB behind its direct writes", MAX_WEIGHT >> 20);
-        Err(Problem::refused(ErrorCode::Overloaded, message))
+        Err(Problem::overloaded(message))
     }
 }
 

@@ -68,9 +68,10 @@ impl Edit<'_, part::Commits> {
     }
 
     pub fn clear_failure(&mut self, id: &EventId, remedy: Remedy) -> Result<()> {
+        self.quota().waive();
         match remedy {
-            Remedy::Retry => self.needing_no_room().failures().retry_failure(id, false).map(drop),
-            Remedy::Dismiss => self.needing_no_room().failures().dismiss_failure(id, false).map(drop),
+            Remedy::Retry => self.failures().retry_failure(id, false).map(drop),
+            Remedy::Dismiss => self.failures().dismiss_failure(id, false).map(drop),
         }
     }
 
@@ -78,7 +79,8 @@ impl Edit<'_, part::Commits> {
     pub fn end_clearing(&mut self, claim: Option<KeyClaim>, cleared: Cleared) -> Response {
         let cleared = Cleared { seq: self.header.seq, ..cleared };
         if cleared.done > 0 || self.quota().check_room_for(Growth::New).is_ok() {
-            self.needing_no_room().keys().keep_first_answer(claim, FirstAnswer::Cleared(cleared));
+            self.quota().waive();
+            self.keys().keep_first_answer(claim, FirstAnswer::Cleared(cleared));
         }
         Response::Cleared(cleared)
     }

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewell_model::{ErrorCode, Name, Text, limits, mark};
+use tidewell_model::{Name, Text, limits, mark};
 
 use super::triggers::Firings;
 use crate::part;
@@ -26,21 +26,18 @@ impl Edit<'_, part::Triggers> {
     pub(super) fn shed(&mut self, firings: &mut Firings, writer: Option<&Name>) -> Result<bool> {
         let mut weights = BTreeMap::new();
         for (program, weight) in firings.events(self.space()) {
-            *weights.entry(program).or_insert(0) += weight;
-        }
-        let mut confined = Vec::new();
-        for (program, weight) in weights {
             if Some(program) != writer && self.is_confined(program)? {
-                confined.push((Reverse(weight), program.clone()));
+                *weights.entry(program.clone()).or_insert(0) += weight;
             }
         }
-        confined.sort();
-        let mut theirs: usize = confined.iter().map(|(weight, _)| weight.0).sum();
+        let mut theirs: usize = weights.values().sum();
         let Some(room) = self.setting.trigger_bytes.checked_sub(firings.weight - theirs) else {
             return Ok(false);
         };
         mark!("a confined program's events are deferred");
-        for (Reverse(weight), program) in confined {
+        let mut confined = Vec::from_iter(weights);
+        confined.sort_by_key(|(_, weight)| Reverse(*weight));
+        for (program, weight) in confined {
             // With no slack, each further write could have all events weighed again.
             if theirs <= room - room / 4 {
                 break;
@@ -91,7 +88,7 @@ impl Edit<'_, part::Triggers> {
             } else {
                 continue;
             };
-            return Err(Problem::refused(ErrorCode::Overloaded, message));
+            return Err(Problem::overloaded(message));
         }
         if free.is_empty() { Ok(()) } else { self.queue().check_backlog(&free, user, key) }
     }

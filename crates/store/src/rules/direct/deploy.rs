@@ -195,7 +195,7 @@ impl Edit<'_, part::Programs> {
         {
             self.quota().check_room()
         } else if is.is_paused && !was.is_paused || (&is.can, is.cpu_ms) != (&was.can, was.cpu_ms) {
-            self.needing_no_room();
+            self.quota().waive();
             Ok(())
         } else {
             self.quota().check_room_for(Growth::Answer(KEY_ROW_BYTES))

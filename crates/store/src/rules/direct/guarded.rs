@@ -53,7 +53,7 @@ impl Edit<'_, part::Commits> {
             _ => true,
         };
         if frees_or_moves {
-            self.needing_no_room();
+            self.quota().waive();
         }
         Ok(match write {
             deploy @ Request::Deploy { .. } => {

@@ -95,7 +95,8 @@ impl Edit<'_, part::Programs> {
 
     pub fn copy_settings(&mut self, settings: &Settings) -> Result<()> {
         if absent_if_malformed(self.stored.get(&SETTINGS, &()))?.as_ref() != Some(settings) {
-            self.needing_no_room().next_seq();
+            self.quota().waive();
+            self.next_seq();
             self.put(&SETTINGS, &(), settings);
         }
         Ok(())

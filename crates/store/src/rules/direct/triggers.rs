@@ -279,7 +279,7 @@ impl Edit<'_, part::Triggers> {
     /// Runs that are too much only together commit apart.
     fn shed_for_run(&mut self, wave: &Wave, firings: &mut Firings) -> Result<bool> {
         let [run] = &wave.handled[..] else { return Ok(false) };
-        let writer = self.stored_event(run.seq)?.map(|event| event.program);
+        let writer = self.pending_event(run.seq)?.map(|event| event.program.clone());
         self.shed(firings, writer.as_ref())
     }
 

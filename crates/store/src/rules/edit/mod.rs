@@ -316,10 +316,6 @@ impl<'a, P> Edit<'a, P> {
         }
     }
 
-    pub(super) fn waive_quota(&mut self) {
-        self.gathered.0.has_asked_for_room = true;
-    }
-
     pub(super) fn has_raised_seq(&self) -> bool {
         self.header.seq > self.before.seq
     }

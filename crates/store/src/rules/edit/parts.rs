@@ -220,7 +220,7 @@ parts! {
         gathered size_row_bytes_mut: usize = size_row_bytes;
     }
     Usage {
-        calls;
+        calls quota;
         header usage_mut: UsagePart = cold.usage;
     }
     Expiry {

@@ -40,7 +40,8 @@ impl Edit<'_, part::Requests> {
 
     pub(super) fn record_attempts(&mut self, seq: Seq, pending: &PendingRequest, attempts: &Attempts) {
         if pending.request.policy.is_some() {
-            self.needing_no_room().put(&ATTEMPTS, &seq, attempts);
+            self.quota().waive();
+            self.put(&ATTEMPTS, &seq, attempts);
         }
     }
 

@@ -28,7 +28,8 @@ const UNTOLD: &str =
 impl Edit<'_, part::Inbox> {
     pub fn deliver(&mut self, source: &Name, mut after: RowPlace, rows: Vec<OutboxRow>) -> Result<Mark> {
         // A bounce only brings back what the space had stored, and must not fill the space that refused it.
-        let mut mark = self.needing_no_room().mark_of(source)?;
+        self.quota().waive();
+        let mut mark = self.mark_of(source)?;
         let (old_head, mut earlier) = (mark.head(), Vec::new());
         for row in rows {
             let is_in_turn = row.follows() == mark.head();

@@ -93,7 +93,8 @@ impl Edit<'_, part::Requests> {
         *self.header.request_floor_mut() = self.header.cold.http.request_floor.min(key.0);
         *self.gathered.first_request_mut() =
             Some(self.gathered.first_request.map_or(key, |first| first.min(key)));
-        self.needing_no_room().put(&REQUESTS, &key, pending);
+        self.quota().waive();
+        self.put(&REQUESTS, &key, pending);
     }
 
     /// `pending` is `None` if it cannot be read.
@@ -115,7 +116,8 @@ impl Edit<'_, part::Requests> {
         self.secrets().forget_carried(key.1, pending.map(|it| &it.request));
         *self.header.requests_mut() = self.header.cold.http.requests.saturating_sub(1);
         // An answer that has come is taken, or its request would be made again.
-        self.needing_no_room().delete(&REQUESTS, &key);
+        self.quota().waive();
+        self.delete(&REQUESTS, &key);
         if pending.is_none_or(|it| it.request.policy.is_some()) {
             self.delete(&ATTEMPTS, &key.1);
         }
@@ -194,7 +196,7 @@ impl Edit<'_, part::Requests> {
         if self.header.is_being_deleted() {
             return Ok(Vec::new());
         }
-        self.needing_no_room();
+        self.quota().waive();
         keys.iter().map(|key| self.start_request(host, *key, led_for, interrupted.contains(key))).collect()
     }
 

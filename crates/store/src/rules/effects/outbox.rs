@@ -281,12 +281,11 @@ impl Edit<'_, part::Outbox> {
                 break;
             }
         }
-        Ok(!head.is_filler()
-            || self.needing_no_room().set_effects_aside(
-                target,
-                first..head.number.min(last.number) + 1,
-                mark,
-            )?)
+        if !head.is_filler() {
+            return Ok(true);
+        }
+        self.quota().waive();
+        self.set_effects_aside(target, first..head.number.min(last.number) + 1, mark)
     }
 
     /// Whether the outbox has this very row, and not only one of its number. A malformed one is believed.

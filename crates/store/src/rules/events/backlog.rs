@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use tidewell_model::backlog::ahead;
 use tidewell_model::event::Event;
-use tidewell_model::{ErrorCode, HashMap, Millis, Name, Seq, Text, UnixMs, limits, mark};
+use tidewell_model::{HashMap, Millis, Name, Seq, Text, UnixMs, limits, mark};
 
 use super::queue::Events;
 use super::queue::decode_event;
@@ -209,7 +209,7 @@ impl Edit<'_, part::Queue> {
             }
             return Ok(());
         };
-        Err(Problem::refused(ErrorCode::Overloaded, message))
+        Err(Problem::overloaded(message))
     }
 
     pub(super) fn tally_effects(&mut self, sender: &Name, count: usize) {

@@ -112,6 +112,14 @@ impl<P> Edit<'_, P> {
             other => other,
         }
     }
+
+    /// The same, without a read if it is at hand.
+    pub(in crate::rules) fn pending_event(&self, seq: Seq) -> Result<Option<Arc<Event>>> {
+        match self.unwritten.get(seq).or(self.cache.event(seq)) {
+            Some(event) => Ok(Some(event.clone())),
+            None => Ok(self.stored_event(seq)?.map(Arc::new)),
+        }
+    }
 }
 
 impl Edit<'_, part::Queue> {
@@ -210,13 +218,7 @@ impl Edit<'_, part::Queue> {
         if self.header.pending_events == 0 {
             return Ok(0);
         }
-        let seq = self.header.first_event;
-        let accepted_at = match self.cache.event(seq) {
-            Some(event) => Some(event.accepted_at),
-            None => {
-                self.stored_event(seq)?.filter(|event| !is_stand_in(event)).map(|event| event.accepted_at)
-            }
-        };
-        Ok(accepted_at.map_or(0, |at| self.setting.now.wall.saturating_sub(at)))
+        let oldest = self.pending_event(self.header.first_event)?.filter(|event| !is_stand_in(event));
+        Ok(oldest.map_or(0, |event| self.setting.now.wall.saturating_sub(event.accepted_at)))
     }
 }

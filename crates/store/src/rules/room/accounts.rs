@@ -98,13 +98,19 @@ impl Edit<'_, part::Quota> {
         Ok(self.cache.books_mut().as_deref_mut())
     }
 
-    pub(super) fn replace_books(&mut self, books: Books) -> Result<()> {
-        if self.books()?.is_some() {
-            self.write(&BURDEN, &(), (books.burden.bytes() > 0).then_some(&books.burden));
-            self.write(&CUT_OFF, &(), (!books.cut_off.programs.is_empty()).then_some(&books.cut_off));
-            self.write(&HEAVY, &(), books.heavy.as_ref());
-            *self.cache.books_mut() = Some(Box::new(books));
-        }
+    /// Stores a new size, and the accounts that go with it.
+    pub(super) fn store_count(&mut self, size: Size, found: &mut Accounts) -> Result<()> {
+        let had_books = self.books()?.is_some();
+        self.set_size(size);
+        let books = match self.books()?.cloned() {
+            Some(before) => self.judge(found, size, before)?,
+            None if had_books => Books::default(),
+            None => return Ok(()),
+        };
+        self.write(&BURDEN, &(), (books.burden.bytes() > 0).then_some(&books.burden));
+        self.write(&CUT_OFF, &(), (!books.cut_off.programs.is_empty()).then_some(&books.cut_off));
+        self.write(&HEAVY, &(), books.heavy.as_ref());
+        *self.cache.books_mut() = Some(Box::new(books));
         Ok(())
     }
 
@@ -132,11 +138,11 @@ impl Edit<'_, part::Quota> {
         let mut burden = Burden { events: 0, deferred: found.deferred };
         for (program, account) in &found.by_program {
             // Removing a program must not make its space full.
-            let row = absent_if_malformed(self.program(program))?;
-            if row.map_or_else(
-                || self.programs().was_removed_confined(program),
-                |it| Ok(it.program.bounds.can.is_some()),
-            )? {
+            let is_confined = match absent_if_malformed(self.program(program))? {
+                Some(row) => row.program.bounds.can.is_some(),
+                None => self.programs().was_removed_confined(program)?,
+            };
+            if is_confined {
                 burden.events += account.failed + account.pending + account.notes;
                 confined.push((program.clone(), *account));
             } else if owed.contains_key(program) {
@@ -147,10 +153,8 @@ impl Edit<'_, part::Quota> {
         Ok((burden, confined))
     }
 
-    /// Comes after each new size.
-    pub(super) fn store_accounts(&mut self, found: &mut Accounts) -> Result<()> {
-        let Some(before) = self.books()?.cloned() else { return Ok(()) };
-        let ((burden, accounts), size, is_crowded) = (self.settle(found)?, self.size()?, self.is_crowded()?);
+    fn judge(&mut self, found: &mut Accounts, size: Size, before: Books) -> Result<Books> {
+        let ((burden, accounts), is_crowded) = (self.settle(found)?, self.is_crowded()?);
         let allowance = self.allowance(accounts.len());
         let for_failures = self.allowance(accounts.iter().filter(|(_, it)| it.failed > 0).count());
         let mut heavy =
@@ -171,23 +175,20 @@ impl Edit<'_, part::Quota> {
         }
         cut_off.failures.retain(|program, _| cut_off.programs.contains(program));
         let heavy = (self.setting.version >= SIXTH && !accounts.is_empty()).then_some(heavy);
-        self.replace_books(Books { burden, heavy, cut_off })
+        Ok(Books { burden, heavy, cut_off })
     }
 
     pub(in crate::rules) fn standing(&mut self, program: &Name) -> Result<Standing> {
-        let is_crowded = self.is_crowded()?;
-        let standing = match self.books()?.filter(|books| books.burden.bytes() > 0) {
-            Some(books) if books.cut_off.programs.contains(program) => Standing::CutOff,
-            Some(books) if books.heavy.as_ref().is_none_or(|it| it.programs.contains_key(program)) => {
-                if is_crowded {
-                    Standing::Full
-                } else {
-                    Standing::Heavy
-                }
-            }
-            _ => return Ok(Standing::Light),
+        let Some(books) = self.books()?.filter(|it| it.burden.bytes() > 0) else {
+            return Ok(Standing::Light);
         };
-        Ok(if self.is_confined(program)? { standing } else { Standing::Light })
+        let is_heavy = books.heavy.as_ref().is_none_or(|it| it.programs.contains_key(program));
+        Ok(match books.cut_off.programs.contains(program) {
+            is_cut_off if !(is_cut_off || is_heavy) || !self.is_confined(program)? => Standing::Light,
+            true => Standing::CutOff,
+            false if self.is_crowded()? => Standing::Full,
+            false => Standing::Heavy,
+        })
     }
 
     /// They are made only as fast as they run, since each is a copy.

@@ -14,7 +14,7 @@ use tidewell_model::{ErrorCode, Millis, limits};
 pub(super) use self::accounts::{Books, Standing};
 pub use self::size::{Count, CountFor};
 use super::Edit;
-use crate::format::rows::OVERDRAWN;
+use crate::format::rows::{OVERDRAWN, Overdrawn};
 use crate::format::{Header, period_of_keys};
 use crate::part;
 use crate::problem::{Problem, Result, absent_if_malformed};
@@ -54,28 +54,15 @@ pub struct Overdraft {
     pub has_stopped_derived: bool,
 }
 
-/// Charges what frees room, or still fits.
-fn spend(spent: &mut u64, bytes: i64, allowance: u64) -> bool {
-    let total = spent.saturating_add_signed(bytes);
-    let fits = bytes <= 0 || total <= allowance;
-    if fits {
-        *spent = total;
-    }
-    fits
-}
-
-impl<P> Edit<'_, P> {
-    /// For a rule that frees room, stops growth, or only moves or finishes what the space has taken on.
-    pub fn needing_no_room(&mut self) -> &mut Self {
-        self.waive_quota();
-        self
-    }
-}
-
 impl Edit<'_, part::Quota> {
+    /// For an edit that frees room, stops growth, or only moves or finishes what the space has taken on.
+    pub fn waive(&mut self) {
+        *self.gathered.has_asked_for_room_mut() = true;
+    }
+
     /// What keeps this growth out, if anything.
     fn lack(&mut self, growth: Growth) -> Result<Option<Lack>> {
-        *self.gathered.has_asked_for_room_mut() = true;
+        self.waive();
         // A restore may shrink the space, and must not stop half-way.
         let is_full = self.header.cold.life.restoring.is_none() && self.is_full()?;
         let (lacks_disk, limit) = (self.setting.lacks_disk, self.setting.space_bytes);
@@ -87,41 +74,31 @@ impl Edit<'_, part::Quota> {
         let size = self.owners_size()?;
         let is_far_over = size.counted / 2 > limit;
         let allowance = if is_far_over { LEAST_ALLOWANCE } else { allowance };
-        let draws = matches!(growth, Growth::Answer(_) | Growth::Runs(_) | Growth::Derived(_));
-        let before = match draws {
-            true => absent_if_malformed(self.get(&OVERDRAWN, &()))?.unwrap_or_default(),
-            false => Default::default(),
-        };
-        let mut spent = before;
         let fits = match growth {
             Growth::New => false,
             // It waits only for rows that the space's owner can delete, so never for another space or for itself.
             Growth::Arrival => {
                 self.header.is_being_deleted() || !lacks_disk && size.counted - size.outbox <= limit
             }
-            Growth::Answer(bytes) => spend(&mut spent.answers, bytes, allowance / ANSWERS_ONE_IN),
+            Growth::Answer(bytes) => self.draw(|it| &mut it.answers, bytes, allowance / ANSWERS_ONE_IN)?,
             Growth::Runs(_) if is_full => return Ok(Some(Lack::Size)),
-            Growth::Runs(bytes) => spend(&mut spent.runs, bytes, allowance),
-            Growth::Derived(bytes) => spend(&mut spent.derived, bytes, allowance),
+            Growth::Runs(bytes) => self.draw(|it| &mut it.runs, bytes, allowance)?,
+            Growth::Derived(bytes) => self.draw(|it| &mut it.derived, bytes, allowance)?,
             Growth::Copies => !is_far_over || self.header.failures() == 0,
         };
-        self.gathered.overdraft_mut().has_drawn |= draws && lacks_disk;
-        if spent != before {
-            self.put(&OVERDRAWN, &(), &spent);
-        }
         Ok((!fits).then_some(lack))
     }
 
-    fn refusal(&self, lack: Lack, growth: Growth) -> Problem {
-        if lack == Lack::Disk {
-            let message = "the disk of a store that holds the space is nearly full, so it takes no new data";
-            return Problem::refused(ErrorCode::Overloaded, message);
+    /// Charges what frees room, or still fits.
+    fn draw(&mut self, kind: fn(&mut Overdrawn) -> &mut u64, bytes: i64, allowance: u64) -> Result<bool> {
+        self.gathered.overdraft_mut().has_drawn |= self.setting.lacks_disk;
+        let mut spent = absent_if_malformed(self.get(&OVERDRAWN, &()))?.unwrap_or_default();
+        let total = kind(&mut spent).saturating_add_signed(bytes);
+        let fits = bytes <= 0 || total <= allowance;
+        if fits && std::mem::replace(kind(&mut spent), total) != total {
+            self.put(&OVERDRAWN, &(), &spent);
         }
-        let mut message = format!("{} of {} MiB", limits::SPACE_IS_FULL, self.setting.space_bytes >> 20);
-        if matches!(growth, Growth::Copies) {
-            message += ", and this deletion's onChange events would add to it: dismiss failures first, or skip triggers";
-        }
-        Problem::refused(ErrorCode::LimitExceeded, message)
+        Ok(fits)
     }
 
     pub fn has_room_for(&mut self, growth: Growth) -> Result<bool> {
@@ -129,7 +106,16 @@ impl Edit<'_, part::Quota> {
     }
 
     pub(super) fn check_room_for(&mut self, growth: Growth) -> Result<()> {
-        self.lack(growth)?.map_or(Ok(()), |lack| Err(self.refusal(lack, growth)))
+        let Some(lack) = self.lack(growth)? else { return Ok(()) };
+        if lack == Lack::Disk {
+            let message = "the disk of a store that holds the space is nearly full, so it takes no new data";
+            return Err(Problem::overloaded(message));
+        }
+        let mut message = format!("{} of {} MiB", limits::SPACE_IS_FULL, self.setting.space_bytes >> 20);
+        if matches!(growth, Growth::Copies) {
+            message += ", and this deletion's onChange events would add to it: dismiss failures first, or skip triggers";
+        }
+        Err(Problem::refused(ErrorCode::LimitExceeded, message))
     }
 
     /// Comes before all that a client adds to the space.

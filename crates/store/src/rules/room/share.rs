@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_model::limits::{CONFINED_SHARE, SPACE_IS_FULL};
 use tidewell_model::outbox::Effect;
-use tidewell_model::wave::{DerivedUpdate, Verdict, Wave, Write, needs_share};
+use tidewell_model::wave::{Verdict, Wave, Write, needs_share};
 use tidewell_model::{ErrorCode, Name, limits, mark};
 
 use super::{CountFor, Standing};
@@ -48,27 +48,19 @@ impl Edit<'_, part::Quota> {
     /// Comes before an event that a client brings.
     pub(in crate::rules) fn check_room_for_event(&mut self, program: &Name) -> Result<()> {
         self.check_room()?;
-        match self.is_over_share(program)? {
-            true => {
-                Err(Problem::refused(ErrorCode::LimitExceeded, format!("{SPACE_IS_FULL} {CONFINED_SHARE}")))
-            }
-            false => Ok(()),
+        if self.is_over_share(program)? {
+            return Err(Problem::refused(
+                ErrorCode::LimitExceeded,
+                format!("{SPACE_IS_FULL} {CONFINED_SHARE}"),
+            ));
         }
+        Ok(())
     }
 
     /// For a request with a `replyTo`. Nothing waits for the outbox, which the owner cannot delete.
     pub(in crate::rules) fn answer_must_wait(&mut self, program: &Name) -> Result<bool> {
         let Size { counted, outbox, .. } = self.size()?;
         Ok(counted - outbox > self.share() && self.is_over_share(program)?)
-    }
-
-    /// Else a confined program would be refused by a count from before the owner made room.
-    pub(super) fn recount_if_over_share(&mut self) -> Result<()> {
-        let is_over = self.size()?.counted > self.share();
-        // Each wave deletes its events.
-        let is_worth_it = self.gathered.taken.is_empty() || self.gathered.overdraft.refused_share.is_some();
-        self.ask_for_count(CountFor::Listing, is_over && is_worth_it);
-        Ok(())
     }
 
     /// By the last count.
@@ -87,26 +79,26 @@ impl Edit<'_, part::Quota> {
     /// See [`Self::room_for_wave`].
     pub(super) fn share_for_wave(&mut self, wave: &Wave, firings: &Firings) -> Result<Option<Verdict>> {
         let Size { counted, written, .. } = self.size()?;
-        if counted + written + limits::EDIT_BYTES as u64 <= self.share() {
+        if counted + written + limits::EDIT_BYTES as u64 <= self.share() || self.is_full()? {
             return Ok(None);
         }
-        let runs = self.confined_runs_that_add(wave)?;
-        let mut bytes = 0;
-        if !runs.is_empty() {
-            let added = self.growth_of_runs(wave, |run| runs.contains_key(&run))?.0;
-            bytes = (added + firings.weight as i64).max(0) as u64;
-            let (fits, multiplies) =
-                (bytes == 0 || self.fits_share(bytes)?, self.multiplies(wave, &runs, firings)?);
-            if multiplies && wave.handled.len() > 1 {
-                // The other runs must not fail with it.
-                return Ok(Some(Verdict::TooLarge));
-            } else if multiplies || !fits {
-                mark!("a confined program's run finds no room");
-                return Ok(Some(Verdict::OverShare { for_derived: false }));
-            }
+        let (programs, mut added, mut multiplies) = (self.confined_runs_that_add(wave)?, 0, false);
+        for (program, runs) in &programs {
+            let (bytes, events) = self.growth_of_runs(wave, |run| runs.contains(&run))?;
+            let effects = runs.iter().flat_map(|run| &wave.handled[*run].effects);
+            added += bytes;
+            multiplies |= self.growth_of_account(program, effects, firings)? as i64 > events;
         }
-        let updates = self.confined_updates(wave)?;
-        if let derived @ 1.. = self.growth_of_derived(updates) {
+        let mut bytes = if programs.is_empty() { 0 } else { (added + firings.weight as i64).max(0) as u64 };
+        let fits = bytes == 0 || self.fits_share(bytes)?;
+        if multiplies && wave.handled.len() > 1 {
+            // The other runs must not fail with it.
+            return Ok(Some(Verdict::TooLarge));
+        } else if multiplies || !fits {
+            mark!("a confined program's run finds no room");
+            return Ok(Some(Verdict::OverShare { for_derived: false }));
+        }
+        if let derived @ 1.. = self.growth_of_confined_derived(wave)? {
             bytes += derived as u64;
             if !self.fits_share(bytes)? {
                 self.pace_reopening()?;
@@ -115,38 +107,33 @@ impl Edit<'_, part::Quota> {
             }
         }
         if bytes > 0 && !self.may_risk(bytes)? {
-            return Err(Problem::refused(ErrorCode::Overloaded, "the space's size is being counted"));
+            return Err(Problem::overloaded("the space's size is being counted"));
         }
         Ok(None)
     }
 
-    /// Whether a program's runs would add to its heavy account. Once it is cut off, any effect may come back as a failure,
-    /// and any reply may be of the largest size.
-    fn multiplies(&mut self, wave: &Wave, runs: &BTreeMap<usize, Name>, firings: &Firings) -> Result<bool> {
-        for program in BTreeSet::from_iter(runs.values()) {
-            let (standing, space) = (self.standing(program)?, self.space());
-            if standing == Standing::Light {
-                continue;
-            }
-            let staying = |effect: &Effect| match effect {
-                Effect::Send { letter, .. } if standing == Standing::CutOff && letter.reply_to.is_some() => {
-                    limits::DOC_BYTES
-                }
-                Effect::Send { target, letter, .. } if target == space && letter.program == *program => {
-                    encoded_size(effect)
-                }
-                _ if standing == Standing::CutOff => encoded_size(effect),
-                _ => 0,
-            };
-            let is_its = |run| runs.get(&run) == Some(program);
-            let effects = runs.keys().filter(|run| is_its(**run)).flat_map(|run| &wave.handled[*run].effects);
-            let fired = firings.events(space).filter(|(told, _)| *told == program).map(|(_, weight)| weight);
-            if effects.map(staying).chain(fired).sum::<usize>() as i64 > self.growth_of_runs(wave, is_its)?.1
-            {
-                return Ok(true);
-            }
+    /// What a program's runs would add to its account, if that is heavy. Once it is cut off, any effect may come back as a
+    /// failure, and any reply may be of the largest size.
+    fn growth_of_account<'w>(
+        &mut self,
+        program: &Name,
+        effects: impl Iterator<Item = &'w Effect>,
+        firings: &Firings,
+    ) -> Result<usize> {
+        let (standing, space) = (self.standing(program)?, self.space());
+        if standing == Standing::Light {
+            return Ok(0);
         }
-        Ok(false)
+        let staying = |effect: &Effect| match (effect, standing) {
+            (Effect::Send { letter, .. }, Standing::CutOff) if letter.reply_to.is_some() => limits::DOC_BYTES,
+            (Effect::Send { target, letter, .. }, _) if target == space && letter.program == *program => {
+                encoded_size(effect)
+            }
+            (_, Standing::CutOff) => encoded_size(effect),
+            _ => 0,
+        };
+        let fired = firings.events(space).filter(|(told, _)| *told == program).map(|(_, weight)| weight);
+        Ok(effects.map(staying).chain(fired).sum())
     }
 
     /// False if what fits by the last count must wait for the next.
@@ -164,37 +151,31 @@ impl Edit<'_, part::Quota> {
         Ok(may)
     }
 
-    /// Their programs, by their places in the wave.
-    fn confined_runs_that_add(&mut self, wave: &Wave) -> Result<BTreeMap<usize, Name>> {
+    /// Their places in the wave, by program.
+    fn confined_runs_that_add(&mut self, wave: &Wave) -> Result<BTreeMap<Name, BTreeSet<usize>>> {
         let writers =
             BTreeSet::from_iter(wave.writes.iter().filter(|it| it.value.is_some()).map(Write::last_run));
-        let mut runs = BTreeMap::new();
+        let mut runs = BTreeMap::<_, BTreeSet<_>>::new();
         for (at, run) in wave.handled.iter().enumerate() {
-            if writers.contains(&at) || needs_share(&run.outcome, &run.effects) {
-                let program = match self.unwritten.get(run.seq).map(|it| &**it).or(self.cache.event(run.seq))
-                {
-                    Some(event) => Some(event.program.clone()),
-                    None => self.stored_event(run.seq)?.map(|event| event.program),
-                };
-                if let Some(program) = program
-                    && self.is_confined(&program)?
-                {
-                    runs.insert(at, program);
-                }
+            if (writers.contains(&at) || needs_share(&run.outcome, &run.effects))
+                && let Some(event) = self.pending_event(run.seq)?
+                && self.is_confined(&event.program)?
+            {
+                runs.entry(event.program.clone()).or_default().insert(at);
             }
         }
         Ok(runs)
     }
 
-    fn confined_updates<'w>(&mut self, wave: &'w Wave) -> Result<Vec<&'w DerivedUpdate>> {
-        let mut updates = Vec::new();
+    fn growth_of_confined_derived(&mut self, wave: &Wave) -> Result<i64> {
+        let mut bytes = 0;
         for of_one in wave.derived.chunk_by(|a, b| a.id().program() == b.id().program()) {
             if let Some(Ok(program)) = of_one[0].id().program().map(Name::new)
                 && self.is_confined(&program)?
             {
-                updates.extend(of_one);
+                bytes += self.growth_of_derived(of_one);
             }
         }
-        Ok(updates)
+        Ok(bytes)
     }
 }

@@ -8,7 +8,7 @@ use tidewell_model::mark;
 use tidewell_model::request::Response;
 use tidewell_model::storage::{Scan, Table};
 
-use super::accounts::{Accounts, Books};
+use super::accounts::Accounts;
 use crate::format::rows::{
     ATTEMPTS, CHANGES, DEFERRED_CHANGES, DEFERRED_TRIGGERS, DEFERRED_TURNS, LOGS, OUTBOX, REQUEST_KEYS,
     REQUESTS, SIZE, Size,
@@ -40,32 +40,41 @@ pub enum CountFor {
 /// How far the count of one space has come.
 #[derive(Debug, Default)]
 pub struct Count {
-    /// Those that the space had rows in when the count began.
+    /// Of those that the space had rows in when the count began, the ones that are left. The current one is last.
     tables: Vec<Table>,
-    tables_done: usize,
     /// The last key visited in the current table.
     cursor: Option<Vec<u8>>,
-    bytes: u64,
-    /// See [`Size::outbox`].
-    waiting: u64,
+    /// What it has found so far, and what had been written before it began.
+    pub found: Size,
     accounts: Accounts,
-    /// What had been written before the count began.
-    written: Option<u64>,
 }
 
 impl Count {
-    pub fn found(&self) -> u64 {
-        self.bytes
+    /// `key` is what follows the space's name.
+    fn add(&mut self, table: Table, key: &[u8], row: &[u8], bytes: u64) {
+        let is_in = |places: &[(Table, u8)]| key.first().is_some_and(|&tag| places.contains(&(table, tag)));
+        // No user can delete these, and each kind has a bound of its own.
+        if is_in(&[CHANGES.place(), LOGS.place()]) || is_usage(table, key) {
+            return;
+        }
+        self.found.counted += bytes;
+        if is_in(&[DEFERRED_CHANGES.place(), DEFERRED_TURNS.place(), DEFERRED_TRIGGERS.place()]) {
+            self.found.outbox += bytes;
+            self.accounts.deferred += bytes;
+        } else if is_in(&[OUTBOX.place(), REQUESTS.place(), ATTEMPTS.place(), REQUEST_KEYS.place()]) {
+            self.found.outbox += bytes;
+        }
+        self.accounts.charge(table, key, row, bytes);
     }
 }
 
 impl Edit<'_, part::Quota> {
     pub(super) fn size(&mut self) -> Result<Size> {
-        if self.cache.size.is_none() {
-            *self.cache.size_mut() =
-                Some(absent_if_malformed(self.stored.get(&SIZE, &()))?.unwrap_or_default());
+        if let Some(size) = self.cache.size {
+            return Ok(size);
         }
-        Ok(self.cache.size.unwrap_or_default())
+        let size = absent_if_malformed(self.stored.get(&SIZE, &()))?.unwrap_or_default();
+        Ok(*self.cache.size_mut().insert(size))
     }
 
     /// Without the confined programs' [accounts](super::accounts). They fill at twice the limit beside a full space, and
@@ -84,7 +93,7 @@ impl Edit<'_, part::Quota> {
         Ok(self.size()?.counted > self.setting.space_bytes)
     }
 
-    fn set_size(&mut self, size: Size) {
+    pub(super) fn set_size(&mut self, size: Size) {
         let before = self.written_bytes();
         self.put(&SIZE, &(), &size);
         *self.gathered.size_row_bytes_mut() += self.written_bytes() - before;
@@ -111,22 +120,15 @@ impl Edit<'_, part::Quota> {
     /// After a restore, the last count says nothing. Events that waited must not fail by it.
     pub(in crate::rules) fn forget_count(&mut self) -> Result<()> {
         let Size { counted, written, .. } = self.size()?;
-        self.replace_books(Books::default())?;
-        self.set_size(Size { written: counted + written, ..Size::default() });
         self.ask_for_count(CountFor::Limit, true);
-        Ok(())
+        self.store_count(Size { written: counted + written, ..Size::default() }, &mut Accounts::default())
     }
 
     /// For a list of spaces, which shows a large one's last count.
-    pub(in crate::rules) fn recount_if_outdated(&mut self) -> Result<()> {
-        let has_changed = self.size()?.written + self.header.unsaved_growth > 0;
-        self.ask_for_count(CountFor::Listing, has_changed);
-        Ok(())
-    }
-
-    /// Whether most of what the space has written came after its last count, so that this says little.
-    pub fn has_outgrown_its_count(&mut self) -> Result<bool> {
+    /// True if most of what the space has written came after that count, so that it says little.
+    pub fn recount_if_outdated(&mut self) -> Result<bool> {
         let Size { counted, written, .. } = self.size()?;
+        self.ask_for_count(CountFor::Listing, written + self.header.unsaved_growth > 0);
         Ok(written > counted && !self.header.is_being_deleted())
     }
 
@@ -144,7 +146,12 @@ impl Edit<'_, part::Quota> {
         if !self.gathered.taken.is_empty() || self.writes.has_deletions() {
             // Asks for a count, or events that wait would fail although there is room.
             self.is_full()?;
-            self.recount_if_over_share()?;
+            // Else a confined program would be refused by a count from before the owner made room.
+            let is_over_share = self.size()?.counted > self.share();
+            // Each wave deletes its events.
+            let is_worth_it =
+                self.gathered.taken.is_empty() || self.gathered.overdraft.refused_share.is_some();
+            self.ask_for_count(CountFor::Listing, is_over_share && is_worth_it);
         }
         *self.header.unsaved_growth_mut() += (self.written_bytes() - self.gathered.size_row_bytes) as u64;
         if self.header.unsaved_growth < MAX_STEP.min(limit / 64) {
@@ -164,69 +171,41 @@ impl Edit<'_, part::Quota> {
         if self.header.is_being_deleted() {
             return Ok(None);
         }
-        let size = self.size()?;
+        let (size, limit, prefix) = (self.size()?, self.setting.space_bytes, self.stored.prefix.bytes());
         let written = size.written + self.header.unsaved_growth;
         let had_room = !self.is_short_of_room()?;
-        let written_before = *count.written.get_or_insert(written);
         if count.tables.is_empty() {
             // Only a count can make it full again.
             if had_room {
                 self.renew_allowance();
             }
-            count.tables = TABLES
-                .into_iter()
-                .chain(self.expiry().periods()?.into_iter().flat_map(tables_of).map(Table::Period))
-                .collect();
+            let periods = self.expiry().periods()?.into_iter().flat_map(tables_of).map(Table::Period);
+            count.tables = TABLES.into_iter().chain(periods).rev().collect();
+            count.found.written = written;
         }
-        let (prefix, limit) = (self.stored.prefix.bytes(), self.setting.space_bytes);
         let end = successor(prefix.to_vec());
-        while let Some(&table) = count.tables.get(count.tables_done) {
+        while let Some(&table) = count.tables.last() {
             let start = count.cursor.take().map_or(prefix.to_vec(), |key| [&key[..], &[0]].concat());
-            self.stored.view.scan(
-                Scan { table, start: &start, end: Some(&end), reverse: false },
-                &mut |key, row| {
-                    let own_key = &key[prefix.len()..];
-                    // No user can delete these, and each kind has a bound of its own.
-                    let is_free = CHANGES.own_key(table, own_key).or(LOGS.own_key(table, own_key)).is_some()
-                        || is_usage(table, own_key);
-                    let deferred = (DEFERRED_CHANGES.own_key(table, own_key))
-                        .or(DEFERRED_TURNS.own_key(table, own_key))
-                        .or(DEFERRED_TRIGGERS.own_key(table, own_key));
-                    let request = (REQUESTS.own_key(table, own_key))
-                        .or(ATTEMPTS.own_key(table, own_key))
-                        .or(REQUEST_KEYS.own_key(table, own_key));
-                    let waits = OUTBOX.own_key(table, own_key).or(request).or(deferred);
-                    let bytes = if is_free { 0 } else { (key.len() + row.len()) as u64 };
-                    count.bytes += bytes;
-                    count.waiting += waits.map_or(0, |_| bytes);
-                    count.accounts.deferred += deferred.map_or(0, |_| bytes);
-                    count.accounts.charge(table, own_key, row, bytes);
-                    budget = budget.saturating_sub(row.len().max(COST_OF_A_ROW));
-                    count.cursor = (budget == 0).then(|| key.to_vec());
-                    budget > 0
-                },
-            )?;
-            let burden = self.settle(&mut count.accounts)?.0.bytes();
+            let rest = Scan { table, start: &start, end: Some(&end), reverse: false };
+            self.stored.view.scan(rest, &mut |key, row| {
+                count.add(table, &key[prefix.len()..], row, (key.len() + row.len()) as u64);
+                budget = budget.saturating_sub(row.len().max(COST_OF_A_ROW));
+                count.cursor = (budget == 0).then(|| key.to_vec());
+                budget > 0
+            })?;
             if count.cursor.is_some() {
-                if had_room && count.bytes.saturating_sub(burden) > limit {
+                let burden = self.settle(&mut count.accounts)?.0.bytes();
+                if had_room && count.found.counted.saturating_sub(burden) > limit {
                     // It is full, whatever the rest holds.
-                    self.set_size(Size { counted: count.bytes, outbox: count.waiting, ..size });
-                    self.store_accounts(&mut count.accounts)?;
+                    self.store_count(Size { written: size.written, ..count.found }, &mut count.accounts)?;
                 }
                 return Ok(Some(count));
             }
-            count.tables_done += 1;
+            count.tables.pop();
         }
         mark!("a space's size has been counted");
         (*self.header.unsaved_growth_mut(), *self.cache.risked_bytes_mut()) = (0, 0);
-        if count.bytes <= self.share() {
-            self.replace_books(Books::default())?;
-        }
-        self.set_size(Size {
-            counted: count.bytes,
-            outbox: count.waiting,
-            written: written.saturating_sub(written_before),
-        });
-        self.store_accounts(&mut count.accounts).map(|()| None)
+        let written = written.saturating_sub(count.found.written);
+        self.store_count(Size { written, ..count.found }, &mut count.accounts).map(|()| None)
     }
 }

@@ -1,7 +1,7 @@
 //! What a wave adds to its space. That takes a read of each row that it replaces, so it is measured only near the limits.
 
 use tidewell_model::wave::{DerivedUpdate, GraphNode, Input, Verdict, Wave, growth_of_value, value_bytes};
-use tidewell_model::{DocId, ErrorCode, Json, Millis, mark};
+use tidewell_model::{DocId, Json, Millis, mark};
 
 use super::{Growth, Lack};
 use crate::format::encoded_size;
@@ -22,14 +22,12 @@ impl Edit<'_, part::Quota> {
         wave: &Wave,
         firings: &Firings,
     ) -> Result<Option<Verdict>> {
-        self.needing_no_room();
+        self.waive();
         if wave.handled.iter().any(|run| run.lacked_room) && !self.is_full()? {
             let waits = Verdict::LacksDisk { for_derived: false };
             return Ok(Some(if self.setting.lacks_disk { waits } else { Verdict::HasRoom }));
         }
-        if !self.is_full()?
-            && let Some(verdict) = self.share_for_wave(wave, firings)?
-        {
+        if let Some(verdict) = self.share_for_wave(wave, firings)? {
             return Ok(Some(verdict));
         }
         let outruns_its_count = self.outruns_its_count()?;
@@ -56,7 +54,7 @@ impl Edit<'_, part::Quota> {
             }));
         }
         if outruns_its_count && by_runs + derived > NOTABLE_BYTES {
-            return Err(Problem::refused(ErrorCode::Overloaded, "the space's size is being counted"));
+            return Err(Problem::overloaded("the space's size is being counted"));
         }
         Ok(None)
     }
@@ -65,10 +63,7 @@ impl Edit<'_, part::Quota> {
     pub(super) fn pace_reopening(&mut self) -> Result<()> {
         let now = self.setting.now.mono;
         if now < self.gathered.overdraft.reopens_from {
-            return Err(Problem::refused(
-                ErrorCode::Overloaded,
-                "the space's derived values have just been stopped",
-            ));
+            return Err(Problem::overloaded("the space's derived values have just been stopped"));
         }
         self.gathered.overdraft_mut().reopens_from = now + REOPEN_EVERY;
         Ok(())
@@ -97,7 +92,7 @@ impl Edit<'_, part::Quota> {
     }
 
     /// Nothing that a holder still sends once it has been stopped may count: see its `no_room`.
-    pub(super) fn growth_of_derived<'w>(&self, updates: impl IntoIterator<Item = &'w DerivedUpdate>) -> i64 {
+    pub(super) fn growth_of_derived(&self, updates: &[DerivedUpdate]) -> i64 {
         let inputs = |node: &GraphNode| node.inputs.iter().map(Input::text_bytes).sum();
         let growth = |update: &DerivedUpdate| match update {
             DerivedUpdate::Set { id, value, node, .. } if !id.is_index() => {
@@ -117,6 +112,6 @@ impl Edit<'_, part::Quota> {
             }
             _ => 0,
         };
-        updates.into_iter().map(growth).sum()
+        updates.iter().map(growth).sum()
     }
 }

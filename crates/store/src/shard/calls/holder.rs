@@ -78,7 +78,7 @@ impl Shard {
         // If the events cannot be read either, their waiters are still released.
         let has_lasted = self.unreadable.has_lasted(call.space);
         let fail = |edit: &mut Edit<'_>| {
-            let edit = edit.needing_no_room();
+            edit.quota().waive();
             Ok(*held_up == HeldUp::All && edit.queue().fail_unrunnable_events(&cause)?
                 || has_lasted && edit.queue().set_unreadable_events_aside()?)
         };

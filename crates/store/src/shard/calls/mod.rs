@@ -164,8 +164,9 @@ impl Shard {
             Request::Figures => {
                 let found = self.quota.counts.found_in(call.space);
                 let (needs_a_count, so_far) = self.edit_in_any_state(call.context, call.space, |edit| {
+                    let needs_a_count = edit.quota().recount_if_outdated()?;
                     edit.values().refresh_figures()?;
-                    Ok((edit.quota().has_outgrown_its_count()?, edit.quota().figures_so_far(found)?))
+                    Ok((needs_a_count, edit.quota().figures_so_far(found)?))
                 })?;
                 if needs_a_count
                     && self.quota.counts.keep_waiting(call.space, call.asker, call.context.now.mono)

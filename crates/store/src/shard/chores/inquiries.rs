@@ -32,7 +32,8 @@ impl Shard {
             };
             self.trim(context, &inquiry.space);
             let after = self.chore(context, &inquiry.space, |edit| {
-                edit.needing_no_room().life().inquire(inquiry.after.as_ref())
+                edit.quota().waive();
+                edit.life().inquire(inquiry.after.as_ref())
             });
             self.chores
                 .inquiries

@@ -20,7 +20,8 @@ impl Shard {
             let Some(space) = self.chores.reencryptions.first_due(now) else { return };
             // An interrupted restore leaves its space closed for as long as nobody looks.
             let step = self.edit_in_any_state(context, &space, |edit| {
-                edit.needing_no_room().secrets().reencrypt_secrets(BYTES_PER_STEP)
+                edit.quota().waive();
+                edit.secrets().reencrypt_secrets(BYTES_PER_STEP)
             });
             let wait = match step.map_err(|problem| report(context, &space, problem)).ok() {
                 Some(Reencryption::Done) => None,

@@ -46,7 +46,10 @@ impl Shard {
         }
         let allowed = context.admission.timers_allowed(space).min(TIMERS_AT_ONCE);
         let mut budget = allowed;
-        let result = self.bring_events(context, space, |edit| rule(edit.needing_no_room(), &mut budget));
+        let result = self.bring_events(context, space, |edit| {
+            edit.quota().waive();
+            rule(edit, &mut budget)
+        });
         context.admission.on_timers(space, allowed - budget);
         Some(result)
     }

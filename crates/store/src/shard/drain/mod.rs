@@ -262,7 +262,8 @@ impl Shard {
             self.read_outbox(context, target, records, |edit| edit.inbox().mark_of(source)).is_some();
         if !is_read && self.unreadable.has_lasted(target) {
             self.chore(context, target, |edit| {
-                edit.needing_no_room().inbox().give_up_mark(source);
+                edit.quota().waive();
+                edit.inbox().give_up_mark(source);
                 Ok(())
             });
         }

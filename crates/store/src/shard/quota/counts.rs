@@ -74,7 +74,10 @@ impl Counts {
 
     /// The bytes that the space's count has come across, if one is under way.
     pub fn found_in(&self, space: &Name) -> u64 {
-        self.spaces.get(space).and_then(|it| it.under_way.as_ref()).map_or(0, |(count, ..)| count.found())
+        self.spaces
+            .get(space)
+            .and_then(|it| it.under_way.as_ref())
+            .map_or(0, |(count, ..)| count.found.counted)
     }
 
     /// Whether a count that may find the space full is going to end.

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use tidewell_model::request::Request;
-use tidewell_model::{ErrorCode, Millis, Name, mark};
+use tidewell_model::{Millis, Name, mark};
 
 use crate::Context;
 use crate::context::Asker;
@@ -50,7 +50,7 @@ pub struct WriteBarrier {
 
 fn too_many_writes() -> Problem {
     let message = "too many writes are waiting for the space's handlers or indexes, or for a backup to begin";
-    Problem::refused(ErrorCode::Overloaded, message)
+    Problem::overloaded(message)
 }
 
 impl WriteBarrier {
