@@ -102,7 +102,7 @@ no word from the user, but they can reach anything in a bundle, and a missed dep
 `version`, and without one nothing changes. The `s` row holds it in place of the code's hash, so a scan that is under way also goes on.
 
 It is in the manifest, since a space must know that an index is current without loading code. That changed four kinds of stored row,
-whose old layouts are in `format/old_programs.rs`.
+whose old layouts are in `format/old/programs.rs`.
 
 From a deploy to a reader's answer, with 20,000 documents of eight words, on a debug build and a shared machine, once each:
 

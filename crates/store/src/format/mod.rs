@@ -2,21 +2,14 @@
 
 mod aging;
 pub mod contents;
-mod format_1;
-mod format_2;
-mod format_3;
 mod header;
 mod header_rows;
 pub mod index_errors;
 mod keys;
 #[cfg(feature = "next")]
 pub mod next;
-mod old_header;
-mod old_programs;
-mod old_requests;
+mod old;
 mod reader;
-#[cfg(test)]
-mod released;
 pub mod releases;
 pub mod replay;
 pub mod rows;
@@ -46,7 +39,7 @@ const VERSION: Version = 4;
 /// The latest format that this build can read.
 pub const NEWEST_FORMAT: Version = Versions::OF_THIS_RELEASE.newest + cfg!(feature = "next") as Version;
 
-/// What a family stores. Old rows are converted as they are read, and replaced when they are next written.
+/// What a family stores. Only `old` overrides these methods.
 pub trait Row: DeserializeOwned {
     /// Reads a row of format 1, without its first byte. By default its layout is that of format 2.
     fn from_format_1(bytes: &[u8]) -> Option<Self> {

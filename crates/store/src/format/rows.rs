@@ -680,9 +680,3 @@ impl super::Row for HookKey {}
 /// The tenant that followed a deletion.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct NextTenant(pub tidewell_model::Tenant);
-
-impl super::Row for NextTenant {
-    fn from_format_3(bytes: &[u8]) -> Option<Self> {
-        super::whole::<Seq>(bytes).map(|_| Self(0))
-    }
-}

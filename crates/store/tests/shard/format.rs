@@ -162,8 +162,10 @@ fn the_stored_format_has_not_changed() {
 #[test]
 fn no_two_families_of_a_table_share_a_tag() {
     let mut seen = std::collections::BTreeSet::new();
-    for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/src/format")).unwrap() {
-        let source = std::fs::read_to_string(file.unwrap().path()).unwrap();
+    let folders = ["", "/old"].map(|inner| format!("{}/src/format{inner}", env!("CARGO_MANIFEST_DIR")));
+    let paths = folders.iter().flat_map(|it| std::fs::read_dir(it).unwrap()).map(|it| it.unwrap().path());
+    for path in paths.filter(|path| !path.ends_with("old")) {
+        let source = std::fs::read_to_string(path).unwrap();
         let source = source.replace(char::is_whitespace, "").replace("Table::", "");
         for rest in ["=Family::new(", "=Aging::new("].into_iter().flat_map(|it| source.split(it).skip(1)) {
             let place = rest.split_once(",\"").unwrap().0;

@@ -5,9 +5,10 @@ use tidewell_model::storage::Period;
 use tidewell_model::wave::WaveFate;
 use tidewell_model::{Epoch, Millis, Seq, UnixMs};
 
-use super::header::{ExpiryPart, HttpPart, SchedulePart, SetupPart, TroublePart};
-use super::{ColdParts, Header, HotPart, format_2};
+use super::format_2;
 use crate::executors::Lessee;
+use crate::format::header::{ExpiryPart, HttpPart, SchedulePart, SetupPart, TroublePart};
+use crate::format::{ColdParts, Header, HotPart};
 
 /// The numbers that all three formats had in one run. [`Header::from`] names them.
 pub type OldCounts = ([u64; 10], Option<UnixMs>, [u64; 6]);

@@ -6,9 +6,9 @@ use tidewell_model::wave::ALL_STALE;
 use tidewell_model::{Leadership, UnixMs};
 
 use super::format_3::OldDeletion;
-use super::old_header::HeaderStart;
-use super::rows::Size;
-use super::{Barrier, ColdParts, Deletion, Header, Secrets, Side, whole};
+use super::header::HeaderStart;
+use crate::format::rows::Size;
+use crate::format::{Barrier, ColdParts, Deletion, Header, Secrets, Side, whole};
 
 #[derive(Deserialize)]
 #[cfg_attr(test, derive(Default, serde::Serialize))]

@@ -1,4 +1,4 @@
-//! How each kind of row is read from format 1. A row whose layout has changed since keeps its old layout here.
+//! How each kind of row is read from formats 1 to 3, with the layouts that only format 1 had.
 
 use std::sync::Arc;
 
@@ -17,12 +17,13 @@ use tidewell_model::{
     UnixMs,
 };
 
+use super::format_2;
 use super::format_3::OldTimer;
-use super::old_header::HeaderStart;
-use super::old_programs::{self, OldChange};
-use super::old_requests::{self, OldAgain, OldRequest};
-use super::rows::*;
-use super::{Barrier, ColdParts, Header, Row, Secrets, format_2, whole};
+use super::header::HeaderStart;
+use super::programs::{self, OldChange};
+use super::requests::{self, OldAgain, OldRequest};
+use crate::format::rows::*;
+use crate::format::{Barrier, ColdParts, Header, Row, Secrets, whole};
 
 /// One count for both kinds of hop, under a top bit that was set after a delay.
 fn hops_of(byte: u8) -> Hops {
@@ -125,7 +126,7 @@ impl Row for GraphRow {
 
 impl Row for Installed {
     fn from_format_3(bytes: &[u8]) -> Option<Self> {
-        old_programs::installed(bytes)
+        programs::installed(bytes)
     }
 
     fn from_format_1(bytes: &[u8]) -> Option<Self> {
@@ -136,7 +137,7 @@ impl Row for Installed {
 
 impl Row for Arc<Code> {
     fn from_format_3(bytes: &[u8]) -> Option<Self> {
-        old_programs::code(bytes).map(Self::new)
+        programs::code(bytes).map(Self::new)
     }
 
     fn from_format_1(bytes: &[u8]) -> Option<Self> {
@@ -147,7 +148,7 @@ impl Row for Arc<Code> {
 
 impl Row for CodeUse {
     fn from_format_3(bytes: &[u8]) -> Option<Self> {
-        old_programs::code_use(bytes)
+        programs::code_use(bytes)
     }
 
     fn from_format_1(bytes: &[u8]) -> Option<Self> {
@@ -362,7 +363,7 @@ impl Row for PendingRequest {
     }
 
     fn from_format_3(bytes: &[u8]) -> Option<Self> {
-        old_requests::pending(bytes)
+        requests::pending(bytes)
     }
 }
 
@@ -396,3 +397,9 @@ impl Row for Receipt {
 }
 
 impl Row for LogEntry {}
+
+impl Row for NextTenant {
+    fn from_format_3(bytes: &[u8]) -> Option<Self> {
+        whole::<Seq>(bytes).map(|_| Self(0))
+    }
+}

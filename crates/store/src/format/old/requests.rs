@@ -5,8 +5,8 @@ use tidewell_model::event::{ReplyTo, Source};
 use tidewell_model::outbox::{HttpRequest, MaybeSecret};
 use tidewell_model::{Cause, Name, Seq, Text, limits};
 
-use super::rows::{Again, PendingRequest};
-use super::whole;
+use crate::format::rows::{Again, PendingRequest};
+use crate::format::whole;
 
 #[derive(Deserialize)]
 pub struct OldRequest {

@@ -7,8 +7,8 @@ use tidewell_model::index::IndexSpec;
 use tidewell_model::program::{Code, Manifest, Program};
 use tidewell_model::{CodeHash, DocId, Json, Name, Seq, Text};
 
-use super::rows::{CodeUse, Installed};
-use super::whole;
+use crate::format::rows::{CodeUse, Installed};
+use crate::format::whole;
 
 #[derive(Deserialize)]
 struct OldManifest(Vec<Name>, Vec<Name>, Vec<Text>, Vec<(Name, Text)>, Vec<Name>);

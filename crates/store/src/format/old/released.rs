@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use super::rows::*;
-use super::{Family, Header, Row, decode};
+use crate::format::rows::*;
+use crate::format::{Family, Header, Row, decode};
 
 /// Undoes `escape_ascii`.
 fn unescaped(text: &str) -> Vec<u8> {
@@ -88,25 +88,25 @@ fn read_all(golden: &str, version: u8) -> usize {
 
 #[test]
 fn every_kind_of_row_in_format_1_is_read() {
-    assert_eq!(read_all(include_str!("../../tests/shard/format-1.txt"), 1), 23);
+    assert_eq!(read_all(include_str!("../../../tests/shard/format-1.txt"), 1), 23);
 }
 
 #[test]
 fn every_kind_of_row_in_format_2_is_read() {
-    assert_eq!(read_all(include_str!("../../tests/shard/format-2.txt"), 2), 27);
+    assert_eq!(read_all(include_str!("../../../tests/shard/format-2.txt"), 2), 27);
 }
 
 #[test]
 fn every_kind_of_row_in_format_3_is_read() {
-    assert_eq!(read_all(include_str!("../../tests/shard/format-3.txt"), 3), 34);
+    assert_eq!(read_all(include_str!("../../../tests/shard/format-3.txt"), 3), 34);
 }
 
 #[test]
 fn a_pending_or_failed_request_of_each_format_keeps_its_body_and_gets_the_usual_timeout() {
     let goldens = [
-        include_str!("../../tests/shard/format-1.txt"),
-        include_str!("../../tests/shard/format-2.txt"),
-        include_str!("../../tests/shard/format-3.txt"),
+        include_str!("../../../tests/shard/format-1.txt"),
+        include_str!("../../../tests/shard/format-2.txt"),
+        include_str!("../../../tests/shard/format-3.txt"),
     ];
     for (golden, version) in goldens.into_iter().zip(1..) {
         let row = |table: &str| {

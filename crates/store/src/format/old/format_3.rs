@@ -8,10 +8,12 @@ use tidewell_model::outbox::Letter;
 use tidewell_model::time::{Doubt, Moment, Proven};
 use tidewell_model::{Cause, Leadership, Millis, Name, Seq, Text, UnixMs};
 
-use super::header::LifePart;
-use super::old_header::HeaderStart;
-use super::rows::{GraphRow, Timer};
-use super::{Barrier, Batch, ColdParts, Deletion, Header, Notes, Secrets, Side, Stage, Stopwatch, whole};
+use super::header::HeaderStart;
+use crate::format::header::LifePart;
+use crate::format::rows::{GraphRow, Timer};
+use crate::format::{
+    Barrier, Batch, ColdParts, Deletion, Header, Notes, Secrets, Side, Stage, Stopwatch, whole,
+};
 
 type OldStopwatch = (Leadership, Millis, UnixMs, Millis, Millis);
 
