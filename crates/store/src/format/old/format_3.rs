@@ -3,9 +3,8 @@
 use serde::Deserialize;
 use tidewell_model::backup::Restoring;
 use tidewell_model::era::Era;
-use tidewell_model::event::Event;
 use tidewell_model::outbox::Letter;
-use tidewell_model::time::{Doubt, Moment, Proven};
+use tidewell_model::time::Moment;
 use tidewell_model::{Cause, Leadership, Millis, Name, Seq, Text, UnixMs};
 
 use super::header::HeaderStart;
@@ -21,29 +20,6 @@ type OldStopwatch = (Leadership, Millis, UnixMs, Millis, Millis);
 fn stopwatch((_, _, wall, reading, next): OldStopwatch) -> Stopwatch {
     let (read_at, batch) = (Moment { line: u32::MAX, ms: Millis::MAX }, Batch { last_timer: 0, held_by: 0 });
     Stopwatch { read_at, wall, reading, next, batch }
-}
-
-pub fn event(bytes: &[u8]) -> Option<Event> {
-    let (id, seq, program, stream, payload, source, key, accepted_at, doubt, attempt, hops, reply_to) =
-        whole(bytes)?;
-    let (earlier, later, proven): (_, _, Proven) = doubt;
-    let (doubt, moment) = (Doubt { earlier, later, proven, is_unanimous: false }, None);
-    Some(Event {
-        id,
-        seq,
-        program,
-        stream,
-        payload,
-        source,
-        key,
-        accepted_at,
-        doubt,
-        moment,
-        attempt,
-        hops,
-        reply_to,
-        cause: Cause::NONE,
-    })
 }
 
 #[derive(Deserialize)]

@@ -231,56 +231,52 @@ impl Row for Orphans {}
 
 impl Row for Vec<Fault> {}
 
+/// All three formats have these two runs of an event's fields. Format 3 has its doubt between them.
+fn event(
+    id: EventId,
+    (seq, program, stream, payload, source, key, accepted_at): (
+        Seq,
+        Name,
+        Text,
+        Json,
+        Source,
+        Option<Text>,
+        UnixMs,
+    ),
+    doubt: Doubt,
+    (attempt, hops, reply_to): (u32, Hops, Option<ReplyTo>),
+) -> Event {
+    Event {
+        id,
+        seq,
+        program,
+        stream,
+        payload,
+        source,
+        key,
+        accepted_at,
+        doubt,
+        moment: None,
+        attempt,
+        hops,
+        reply_to,
+        cause: Cause::NONE,
+    }
+}
+
 impl Row for Event {
     fn from_format_3(bytes: &[u8]) -> Option<Self> {
-        super::format_3::event(bytes)
+        let (id, start, (earlier, later, proven), end) = whole(bytes)?;
+        Some(event(id, start, Doubt { earlier, later, proven, is_unanimous: false }, end))
     }
 
     fn from_format_1(bytes: &[u8]) -> Option<Self> {
-        type Old =
-            (OldEventId, Seq, Name, Text, Json, Source, Option<Text>, UnixMs, u32, u8, Option<ReplyTo>);
-        let (id, seq, program, stream, payload, source, key, accepted_at, attempt, hops, reply_to) =
-            whole::<Old>(bytes)?;
-        let (id, hops) = (id.into(), hops_of(hops));
-        let doubt = Doubt::NONE;
-        Some(Self {
-            id,
-            seq,
-            program,
-            stream,
-            payload,
-            source,
-            key,
-            accepted_at,
-            doubt,
-            moment: None,
-            attempt,
-            hops,
-            reply_to,
-            cause: Cause::NONE,
-        })
+        let (id, start, attempt, hops, reply_to) = whole::<(OldEventId, _, _, _, _)>(bytes)?;
+        Some(event(id.into(), start, Doubt::NONE, (attempt, hops_of(hops), reply_to)))
     }
 
     fn from_format_2(bytes: &[u8]) -> Option<Self> {
-        let (id, seq, program, stream, payload, source, key, accepted_at, attempt, hops, reply_to) =
-            whole(bytes)?;
-        let doubt = Doubt::NONE;
-        Some(Self {
-            id,
-            seq,
-            program,
-            stream,
-            payload,
-            source,
-            key,
-            accepted_at,
-            doubt,
-            moment: None,
-            attempt,
-            hops,
-            reply_to,
-            cause: Cause::NONE,
-        })
+        whole(bytes).map(|(id, start, end)| event(id, start, Doubt::NONE, end))
     }
 }
 
