@@ -49,7 +49,7 @@ const WELCOMING: u32 = 150;
 
 /// The start of an executor that holds a lease.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
-pub(crate) struct Lessee {
+pub struct Lessee {
     pub node: NodeId,
     #[serde(with = "postcard::fixint::le")]
     pub boot: BootId,

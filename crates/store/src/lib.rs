@@ -51,6 +51,9 @@ pub use pinned::Pinned;
 pub use places::{HttpSlot, HttpSlots};
 pub use redaction::PartRedactor;
 pub use rules::CLEAR_GAP;
+/// For the examples that must not compile.
+#[doc(hidden)]
+pub use rules::Edit;
 pub use serve::{Pins, Served, rehearse, serve};
 pub use shard::{AgeClock, CannotLead, Heirloom, Outlook, Shard};
 pub use stats::{Counters, Stats};

@@ -57,7 +57,7 @@ const LONG_BACKLOG: Micros = 1_000_000;
 
 /// What one edit has done to its space's events.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Finished {
+pub struct Finished {
     pub events: u64,
     /// Since acceptance, of those near a client. Refusing posts would not shorten the others' wait.
     pub longest_wait: Option<Millis>,

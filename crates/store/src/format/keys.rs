@@ -17,7 +17,7 @@ pub struct Family<Key, Row, Owner> {
 }
 
 impl<Key, Row, Owner> Family<Key, Row, Owner> {
-    pub const fn new(table: Table, tag: u8, kind: &'static str) -> Self {
+    pub(super) const fn new(table: Table, tag: u8, kind: &'static str) -> Self {
         Self { table, tag, kind, types: PhantomData }
     }
 

@@ -1,13 +1,15 @@
 //! What each request does to one space.
 //!
 //! Every rule is a method of [`Edit`], and belongs to one [part](crate::part). It may read the whole space, but it changes
-//! only what its part owns, and asks other parts for the rest. `edit/parts.rs` lists that, and the compiler holds it.
+//! only what its part owns, and asks other parts for the rest. `edit/parts.rs` and `entry_points.rs` list that, and the
+//! compiler holds it.
 
 mod cache;
 mod deletion;
 mod direct;
 mod edit;
 mod effects;
+mod entry_points;
 mod events;
 mod figures;
 mod first_reads;

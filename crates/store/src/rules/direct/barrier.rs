@@ -23,7 +23,7 @@ use crate::rules::Edit;
 
 /// What becomes of a followed value's change.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Telling {
+pub(in crate::rules) enum Telling {
     Told,
     Silent,
     /// It may be of both kinds of change, so it is listed as a failure.
@@ -65,7 +65,7 @@ impl Edit<'_, part::Followed> {
     }
 
     /// Comes before a commit, a deploy or a removal. Those of a restore skip triggers, and have no holder to wait for.
-    pub(super) fn begin_change(&mut self, skips_triggers: bool) -> Result<()> {
+    pub(in crate::rules) fn begin_change(&mut self, skips_triggers: bool) -> Result<()> {
         let is_restore = self.header.cold.life.restoring.is_some();
         if !is_restore {
             self.check_followed_values(skips_triggers)?;
@@ -77,7 +77,11 @@ impl Edit<'_, part::Followed> {
 
     /// A confined program's values may never catch up, so it can be stopped all the same, once that has waited in line.
     /// What this changes cannot be told from what came before, so the values that are behind have gaps.
-    pub(super) fn begin_deploy(&mut self, old: Option<&Program>, new: Option<&Program>) -> Result<()> {
+    pub(in crate::rules) fn begin_deploy(
+        &mut self,
+        old: Option<&Program>,
+        new: Option<&Program>,
+    ) -> Result<()> {
         let keeps_code =
             |old: &Program| new.is_none_or(|new| (old.code, &old.config) == (new.code, &new.config));
         // Without a holder there is no line.
@@ -102,7 +106,7 @@ impl Edit<'_, part::Followed> {
     }
 
     /// Comes before `new` replaces `old`. It is `None` unless a value that it first follows may be behind a skipping commit.
-    pub(super) fn joining(
+    pub(in crate::rules) fn joining(
         &mut self,
         old: Option<&Manifest>,
         new: &Manifest,
@@ -179,7 +183,7 @@ impl Edit<'_, part::Followed> {
     }
 
     /// Comes after the deploy.
-    pub(super) fn begin_joining(&mut self, joining: Option<(Joining, Side)>) {
+    pub(in crate::rules) fn begin_joining(&mut self, joining: Option<(Joining, Side)>) {
         if let Some((joining, side)) = joining {
             mark!("a deploy follows values that are behind a skipping commit");
             self.put(&JOINING, &(), &joining);
@@ -200,7 +204,7 @@ impl Edit<'_, part::Followed> {
         Ok(must_wait)
     }
 
-    pub(super) fn telling(&mut self, barrier: Barrier, id: &DocId) -> Result<Telling> {
+    pub(in crate::rules) fn telling(&mut self, barrier: Barrier, id: &DocId) -> Result<Telling> {
         if let Side::Joining { derives } = barrier.side {
             let Some(Joining { prefixes, replaced }) = absent_if_malformed(self.stored.get(&JOINING, &()))?
             else {

@@ -110,7 +110,7 @@ impl<P> Edit<'_, P> {
 
 impl Edit<'_, part::Changes> {
     /// Tells the holder of a change, and stores it if a wave or a derived value may depend on it.
-    pub(super) fn record_change(
+    pub(in crate::rules) fn record_change(
         &mut self,
         change: Change,
         had_derived_values: bool,
@@ -154,7 +154,7 @@ impl Edit<'_, part::Changes> {
             || reads.programs.iter().any(|name| programs.contains(name)))
     }
 
-    pub(super) fn has_skipping_change(&mut self) -> Result<bool> {
+    pub(in crate::rules) fn has_skipping_change(&mut self) -> Result<bool> {
         Ok(self.header.change_weight > 0
             && self.unconsumed()?.rows.iter().any(|change| change.skips_triggers))
     }
@@ -177,7 +177,7 @@ impl Edit<'_, part::Changes> {
         Ok(())
     }
 
-    pub(super) fn unconsumed(&mut self) -> Result<&mut Changes> {
+    pub(in crate::rules) fn unconsumed(&mut self) -> Result<&mut Changes> {
         if self.cache.changes.is_none() && self.header.change_weight > 0 {
             // The rows do not say what the waves since have written, nor which triggers a deploy has removed.
             let last_wave = self.header.last_wave.map_or(self.header.seq, |fate| fate.seq);

@@ -50,7 +50,7 @@ impl Edit<'_, part::Triggers> {
     }
 
     /// A deferred change is stored only once. True if the space is short of room, and other programs' events still copy one.
-    pub(super) fn defer_copies_without_room(&mut self, firings: &mut Firings) -> Result<bool> {
+    pub(in crate::rules) fn defer_copies_without_room(&mut self, firings: &mut Firings) -> Result<bool> {
         if !self.setting.lacks_disk && !self.quota().is_over_size()? {
             return Ok(false);
         }
@@ -69,7 +69,7 @@ impl Edit<'_, part::Triggers> {
     }
 
     /// For a client's commit. A confined program's backlog holds it back only once effects would wait for it too.
-    pub(super) fn check_backlogs_of(
+    pub(in crate::rules) fn check_backlogs_of(
         &mut self,
         firings: &mut Firings,
         only_deletes: bool,

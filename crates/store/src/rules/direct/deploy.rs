@@ -63,7 +63,7 @@ impl Edit<'_, part::Programs> {
     }
 
     /// One refusal for a program that is absent and one that is not confined, so that it tells of neither.
-    pub(super) fn check_customer(&mut self, name: &Name, code: Option<&CodeRef>) -> Result<()> {
+    pub(in crate::rules) fn check_customer(&mut self, name: &Name, code: Option<&CodeRef>) -> Result<()> {
         let message = match self.program(name)?.filter(|row| row.program.bounds.can.is_some()) {
             None => format!(
                 "`deploy:PREFIX` changes only programs that exist and have `can`, and {name:?} is none"
@@ -85,7 +85,7 @@ impl Edit<'_, part::Programs> {
     }
 
     /// Takes each [`Request::Deploy`], of another program. Returns their code, and the version of those that change.
-    pub(super) fn deploy(&mut self, deploys: Vec<Request>) -> Result<(Vec<CodeHash>, Seq)> {
+    pub(in crate::rules) fn deploy(&mut self, deploys: Vec<Request>) -> Result<(Vec<CodeHash>, Seq)> {
         let all = deploys.into_iter().map(|it| self.plan_deploy(it)).collect::<Result<Vec<_>>>()?;
         let codes = all.iter().filter_map(|it| Some(it.programs()[1]?.code)).collect();
         self.note_patches(
@@ -202,7 +202,7 @@ impl Edit<'_, part::Programs> {
         }
     }
 
-    pub(super) fn upgrade(&mut self, from: CodeHash, to: &Arc<Code>) -> Result<Seq> {
+    pub(in crate::rules) fn upgrade(&mut self, from: CodeHash, to: &Arc<Code>) -> Result<Seq> {
         let mut moved = Vec::new();
         self.stored.scan(&PROGRAMS, &Span::all(), |key, row| {
             let found = self.stored.scanned_program(key, row)?.filter(|(_, old)| old.program.code == from);
@@ -259,7 +259,7 @@ impl Edit<'_, part::Programs> {
         Ok(version)
     }
 
-    pub(super) fn remove_program(&mut self, name: Name) -> Result<Seq> {
+    pub(in crate::rules) fn remove_program(&mut self, name: Name) -> Result<Seq> {
         let old = absent_if_malformed(self.existing_program(&name).map(Some))?;
         self.note_patches(vec![(name.clone(), None)])?;
         self.replace_programs(vec![Replacement::new(&name, old, None, Deployer::Owner)])
@@ -270,7 +270,7 @@ impl Edit<'_, part::Programs> {
         Ok(self.bounds_at_removal(name)?.can.is_some())
     }
 
-    pub(super) fn bounds_at_removal(&mut self, name: &Name) -> Result<Bounds> {
+    pub(in crate::rules) fn bounds_at_removal(&mut self, name: &Name) -> Result<Bounds> {
         let row = self.get(&REMOVED_CONFINED, name).map(|row| Some(row.unwrap_or_default()));
         Ok(absent_if_malformed(row)?.unwrap_or_else(without_rights))
     }

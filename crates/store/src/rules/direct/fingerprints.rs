@@ -60,7 +60,7 @@ fn keyed(key: &blake3::Hash, bytes: &[u8]) -> u64 {
 }
 
 impl Edit<'_, part::Keys> {
-    pub(super) fn claim_of(
+    pub(in crate::rules) fn claim_of(
         &mut self,
         (user, key): (&Text, &Text),
         write: &Request,

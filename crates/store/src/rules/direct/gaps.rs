@@ -56,7 +56,7 @@ impl Edit<'_, part::Followed> {
     }
 
     /// Fails a trigger's new event in place of queueing it.
-    pub(super) fn list_gap(&mut self, event: Event, id: &DocId, error: EventError) -> Result<()> {
+    pub(in crate::rules) fn list_gap(&mut self, event: Event, id: &DocId, error: EventError) -> Result<()> {
         mark!("a followed value's change over a gap is listed");
         let key = key_of(&event.program, &event.stream, id);
         let mut gaps = self.gaps(&key)?;
@@ -67,7 +67,7 @@ impl Edit<'_, part::Followed> {
     }
 
     /// The trigger is told of a change, so it can no longer be told of earlier ones.
-    pub(super) fn outdate_gaps(&mut self, program: &Name, prefix: &str, id: &DocId) -> Result<()> {
+    pub(in crate::rules) fn outdate_gaps(&mut self, program: &Name, prefix: &str, id: &DocId) -> Result<()> {
         if self.header.cold.setup.has_had_gaps && id.is_derived() {
             let key = key_of(program, prefix, id);
             if !self.gaps(&key)?.is_empty() {

@@ -113,7 +113,7 @@ pub(in crate::rules) struct Lags {
 
 impl Edit<'_, part::Followed> {
     /// Comes before the wave changes anything.
-    pub(super) fn lags_of(&mut self, wave: &Wave) -> Lags {
+    pub(in crate::rules) fn lags_of(&mut self, wave: &Wave) -> Lags {
         // A row that cannot be read must not fail a wave that can do without it.
         self.find_lags(wave).unwrap_or_default()
     }
@@ -151,7 +151,7 @@ impl Edit<'_, part::Followed> {
         Ok(Lags { free, all })
     }
 
-    pub(super) fn is_merged(&mut self, id: &DocId, lags: &Lags) -> Result<bool> {
+    pub(in crate::rules) fn is_merged(&mut self, id: &DocId, lags: &Lags) -> Result<bool> {
         let lag = if self.triggers().has_free_follower(id)? { &lags.free } else { &lags.all };
         Ok(matches!(lag, Lag::Unknown)
             || self.header.stale_count > 0 && self.was_stuck_before(id, Seq::MAX).unwrap_or(true))

@@ -51,7 +51,12 @@ impl Edit<'_, part::Followed> {
         }
     }
 
-    pub(super) fn note_deploy(&mut self, name: &Name, old: Option<&Manifest>, new: Option<&Manifest>) {
+    pub(in crate::rules) fn note_deploy(
+        &mut self,
+        name: &Name,
+        old: Option<&Manifest>,
+        new: Option<&Manifest>,
+    ) {
         let (seq, had_notes) = (self.header.seq, self.takes_notes());
         let followed = |it: Option<&Manifest>| {
             BTreeSet::from_iter(it.iter().flat_map(|it| it.own_followed_values(name)))
@@ -105,7 +110,10 @@ impl Edit<'_, part::Followed> {
 
     /// The wave's values that are as their deploys gave them. It is `None` if a write that the holder has yet to see has
     /// replaced the note that it relies on.
-    pub(super) fn initial_values<'w>(&mut self, wave: &'w Wave) -> Result<Option<BTreeSet<&'w DocId>>> {
+    pub(in crate::rules) fn initial_values<'w>(
+        &mut self,
+        wave: &'w Wave,
+    ) -> Result<Option<BTreeSet<&'w DocId>>> {
         let (mut initial, mut search) = (BTreeSet::new(), None);
         for update in &wave.derived {
             let DerivedUpdate::Set { id, value: Some(_), is_initial, .. } = update else { continue };

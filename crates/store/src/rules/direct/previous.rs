@@ -33,7 +33,7 @@ impl Edit<'_, part::Programs> {
         Ok(replaced.map(|it| it.code))
     }
 
-    pub(super) fn forget_previous(&mut self, name: &Name) -> Result<()> {
+    pub(in crate::rules) fn forget_previous(&mut self, name: &Name) -> Result<()> {
         self.replace_previous(name, None)?.map_or(Ok(()), |code| self.release_code(code, 1))
     }
 

@@ -200,7 +200,10 @@ struct Origin {
 }
 
 impl Edit<'_, part::Triggers> {
-    pub(super) fn firings_of_commit(&mut self, writes: &[(DocId, Option<Json>)]) -> Result<Firings> {
+    pub(in crate::rules) fn firings_of_commit(
+        &mut self,
+        writes: &[(DocId, Option<Json>)],
+    ) -> Result<Firings> {
         let mut firings = Firings::default();
         for (at, (id, value)) in writes.iter().enumerate() {
             let origin = Origin { write: Some(at), ..Origin::default() };
@@ -436,11 +439,11 @@ impl Edit<'_, part::Triggers> {
             .collect())
     }
 
-    pub(super) fn is_followed(&mut self, id: &str) -> Result<bool> {
+    pub(in crate::rules) fn is_followed(&mut self, id: &str) -> Result<bool> {
         Ok(self.follows_derived_values()? && self.all_triggers()?.matching(id).next().is_some())
     }
 
-    pub(super) fn has_free_follower(&mut self, id: &str) -> Result<bool> {
+    pub(in crate::rules) fn has_free_follower(&mut self, id: &str) -> Result<bool> {
         for program in Vec::from_iter(self.all_triggers()?.matching(id).map(|(_, program)| program.clone())) {
             if !self.is_confined(&program)? {
                 return Ok(true);
@@ -449,7 +452,7 @@ impl Edit<'_, part::Triggers> {
         Ok(false)
     }
 
-    pub(super) fn is_followed_only_by(&mut self, id: &str, prefixes: &[Text]) -> Result<bool> {
+    pub(in crate::rules) fn is_followed_only_by(&mut self, id: &str, prefixes: &[Text]) -> Result<bool> {
         Ok(self.is_followed(id)?
             && self.all_triggers()?.matching(id).all(|(prefix, _)| prefixes.contains(prefix)))
     }
@@ -460,7 +463,7 @@ impl Edit<'_, part::Triggers> {
     }
 
     /// The first triggers on derived values of programs that are not confined.
-    pub(super) fn free_followers(&mut self, most: usize) -> Result<Vec<(Text, Name)>> {
+    pub(in crate::rules) fn free_followers(&mut self, most: usize) -> Result<Vec<(Text, Name)>> {
         let (mut free, mut after) = (Vec::new(), Bound::Unbounded);
         while free.len() < most
             && self.follows_derived_values()?

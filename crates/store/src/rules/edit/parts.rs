@@ -1,4 +1,5 @@
 //! What each part of the rules may change besides its own families of rows, and which other parts it may call.
+//! `rules/entry_points.rs` has what those offer.
 //!
 //! A rule that needs more gets a line here. Mostly it is better to ask the owner.
 
@@ -31,6 +32,7 @@ use crate::rules::direct::merges::Lags;
 use crate::rules::direct::triggers::Triggers;
 use crate::rules::effects::outbox::Outgoing;
 use crate::rules::effects::own_sends::OwnSends;
+use crate::rules::entry_points::Handle;
 use crate::rules::events::backlog::Tallies;
 use crate::rules::events::periods::CachedPeriods;
 use crate::rules::partners::Partners;
@@ -310,7 +312,7 @@ macro_rules! callees {
         }
 
         impl<'a, P> Edit<'a, P> {
-            $(pub fn $method(&mut self) -> &mut Edit<'a, part::$part> where P: MayCall<part::$part> {
+            $(pub fn $method(&mut self) -> &mut Handle<'a, part::$part> where P: MayCall<part::$part> {
                 self.enter()
             })*
         }
@@ -326,8 +328,9 @@ callees! {
 }
 
 impl<'a, P> Edit<'a, P> {
-    pub(super) fn enter<Callee>(&mut self) -> &mut Edit<'a, Callee> {
+    pub(super) fn enter<Callee>(&mut self) -> &mut Handle<'a, Callee> {
         // SAFETY: an edit is `repr(C)`, and its part occurs only in the `PhantomData` of the transparent `Lent`.
+        // A handle is a transparent edit.
         unsafe { &mut *std::ptr::from_mut(self).cast() }
     }
 }

@@ -247,7 +247,7 @@ impl Edit<'_, part::Inbox> {
     }
 
     /// For the letter with this number, which will never reach `target`.
-    pub(super) fn reply_in_place_of(
+    pub(in crate::rules) fn reply_in_place_of(
         &mut self,
         (target, number): (&Name, u64),
         (hops, cause): (Hops, Cause),

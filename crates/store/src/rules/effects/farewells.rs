@@ -31,7 +31,7 @@ impl<P> Edit<'_, P> {
 
 impl Edit<'_, part::Outbox> {
     /// For the target of a delayed send, whose deletion must know of this space before any letter has come.
-    pub(super) fn make_known_to(&mut self, target: &Name) -> Result<()> {
+    pub(in crate::rules) fn make_known_to(&mut self, target: &Name) -> Result<()> {
         if self.exchanges_farewells_with(target) && self.last_row_for(target)?.is_none() {
             self.send(target, Hops::NONE, Cause::NONE, Parcel::Inquiry)?;
         }
@@ -47,7 +47,7 @@ impl Edit<'_, part::Outbox> {
     }
 
     /// False while earlier letters have yet to reach the space that is being deleted.
-    pub(super) fn take_farewell(&mut self, source: &Name, next_tenant: Tenant) -> Result<bool> {
+    pub(in crate::rules) fn take_farewell(&mut self, source: &Name, next_tenant: Tenant) -> Result<bool> {
         let Some(last_row) =
             self.last_row_for(source)?.or((self.header.cold.schedule.timers > 0).then_some(0))
         else {

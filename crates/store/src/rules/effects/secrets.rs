@@ -83,7 +83,7 @@ impl Edit<'_, part::Secrets> {
     }
 
     /// Returns the whole record.
-    pub(super) fn record_carried(&mut self, seq: Seq, secrets: Vec<Secret>) -> Result<Vec<Secret>> {
+    pub(in crate::rules) fn record_carried(&mut self, seq: Seq, secrets: Vec<Secret>) -> Result<Vec<Secret>> {
         if secrets.is_empty() {
             return Ok(secrets);
         }
@@ -110,7 +110,7 @@ impl Edit<'_, part::Secrets> {
     }
 
     /// `request` is `None` if it cannot be read.
-    pub(super) fn forget_carried(&mut self, seq: Seq, request: Option<&HttpRequest>) {
+    pub(in crate::rules) fn forget_carried(&mut self, seq: Seq, request: Option<&HttpRequest>) {
         if request.is_none_or(has_secret) {
             self.delete(&CARRIED, &seq);
         }

@@ -41,7 +41,12 @@ impl Edit<'_, part::Programs> {
     }
 
     /// For each letter that asks for a reply.
-    pub(super) fn note_question(&mut self, program: &Name, target: &Name, number: u64) -> Result<()> {
+    pub(in crate::rules) fn note_question(
+        &mut self,
+        program: &Name,
+        target: &Name,
+        number: u64,
+    ) -> Result<()> {
         if let Some(since) = self.successor_since(program)?
             && self.is_for_predecessor(program, target, number)?
         {
@@ -51,7 +56,12 @@ impl Edit<'_, part::Programs> {
     }
 
     /// Whether the letter with this number was sent by an earlier program of that name.
-    pub(super) fn is_for_predecessor(&mut self, program: &Name, target: &Name, number: u64) -> Result<bool> {
+    pub(in crate::rules) fn is_for_predecessor(
+        &mut self,
+        program: &Name,
+        target: &Name,
+        number: u64,
+    ) -> Result<bool> {
         let Some(since) = self.successor_since(program)? else { return Ok(false) };
         let noted = absent_if_malformed(self.get(&FIRST_QUESTIONS, &(program.clone(), target.clone())))?;
         Ok(noted.is_none_or(|(of, first)| of != since || number < first))

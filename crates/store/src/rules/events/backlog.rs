@@ -212,7 +212,7 @@ impl Edit<'_, part::Queue> {
         Err(Problem::overloaded(message))
     }
 
-    pub(super) fn tally_effects(&mut self, sender: &Name, count: usize) {
+    pub(in crate::rules) fn tally_effects(&mut self, sender: &Name, count: usize) {
         if let Some(tally) = self.cache.tallies_mut().effects.as_mut().filter(|_| count > 0) {
             tally.add(sender, count as u64);
         }

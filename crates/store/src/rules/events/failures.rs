@@ -30,7 +30,7 @@ fn refuse_if(outlived: Option<EventError>) -> Result<()> {
 }
 
 impl Edit<'_, part::Failures> {
-    pub(super) fn list_failed_event(&mut self, event: &Event, error: &EventError) {
+    pub(in crate::rules) fn list_failed_event(&mut self, event: &Event, error: &EventError) {
         let again = Again::Event { source: event.source.clone(), key: event.key.clone() };
         let again = if event.reply_to.is_some() { Again::Never } else { again };
         let (Event { id, program, stream, payload, attempt, .. }, failed_at) =
@@ -272,11 +272,11 @@ impl Edit<'_, part::Failures> {
         self.keep_seed(id, self.setting.keyring.seed_for(id));
     }
 
-    pub(super) fn keep_seed(&mut self, id: &EventId, seed: Seed) {
+    pub(in crate::rules) fn keep_seed(&mut self, id: &EventId, seed: Seed) {
         self.put(&SEEDS, id, &KeptSeed(seed));
     }
 
-    pub(super) fn forget_seed(&mut self, id: &EventId) {
+    pub(in crate::rules) fn forget_seed(&mut self, id: &EventId) {
         self.delete(&SEEDS, id);
     }
 

@@ -156,7 +156,7 @@ impl Edit<'_, part::Posts> {
     }
 
     /// Forgets up to `budget` keys, and takes them off it.
-    pub(super) fn sweep_hook_keys(&mut self, budget: &mut usize) -> Result<()> {
+    pub(in crate::rules) fn sweep_hook_keys(&mut self, budget: &mut usize) -> Result<()> {
         let (stored, age, mut oldest_left) = (self.stored, self.setting.age, None);
         let Some(oldest) = self.header.cold.expiry.oldest_hook_key.filter(|&it| due(it) <= age) else {
             return Ok(());

@@ -105,7 +105,7 @@ impl Edit<'_, part::Outcomes> {
         find_in(self.stored, self.before, &periods, id, only_for)
     }
 
-    pub(super) fn answer_sender(&mut self, event: &Event, outcome: &Outcome) -> Result<()> {
+    pub(in crate::rules) fn answer_sender(&mut self, event: &Event, outcome: &Outcome) -> Result<()> {
         if let (Some(reply_to), Some((space, _, program))) = (event.reply_to.clone(), event.source.sender()) {
             let answers = if let EventId::Effect { place, .. } = &event.id { place.number } else { 0 };
             let reply =
@@ -116,11 +116,16 @@ impl Edit<'_, part::Outcomes> {
     }
 
     /// Gives an event that is not, or no longer, on the queue its outcome.
-    pub(super) fn conclude(&mut self, event: &Event, outcome: Outcome, commit_seq: Seq) -> Result<()> {
+    pub(in crate::rules) fn conclude(
+        &mut self,
+        event: &Event,
+        outcome: Outcome,
+        commit_seq: Seq,
+    ) -> Result<()> {
         self.conclude_run(event, outcome, commit_seq, None)
     }
 
-    pub(super) fn conclude_run(
+    pub(in crate::rules) fn conclude_run(
         &mut self,
         event: &Event,
         outcome: Outcome,
@@ -168,7 +173,7 @@ impl Edit<'_, part::Outcomes> {
         self.fail_unqueued(stand_in(self.space(), seq), *malformed_row_error(kind))
     }
 
-    pub(super) fn write_receipt(
+    pub(in crate::rules) fn write_receipt(
         &mut self,
         id: EventId,
         seq: Seq,
@@ -185,7 +190,7 @@ impl Edit<'_, part::Outcomes> {
     }
 
     /// For a retry, so that no id has more than one outcome.
-    pub(super) fn forget_outcome(&mut self, id: &EventId) -> Result<()> {
+    pub(in crate::rules) fn forget_outcome(&mut self, id: &EventId) -> Result<()> {
         for period in self.expiry().periods()? {
             self.delete(&outcomes().of(period), &ShortId::new(id, self.space()));
             self.delete(&OLD_OUTCOMES.of(period), id);
@@ -195,11 +200,11 @@ impl Edit<'_, part::Outcomes> {
     }
 
     /// Its id no longer tells where it is in the queue, so a receipt does until it has an outcome.
-    pub(super) fn begin_retry(&mut self, id: &EventId, seq: Seq, user: Option<Text>, cause: Cause) {
+    pub(in crate::rules) fn begin_retry(&mut self, id: &EventId, seq: Seq, user: Option<Text>, cause: Cause) {
         self.put(&RECEIPTS, id, &Receipt { stamp: Millis::MAX, seq, user, finished: None, cause });
     }
 
-    pub(super) fn end_retry(&mut self, id: &EventId) {
+    pub(in crate::rules) fn end_retry(&mut self, id: &EventId) {
         self.delete(&RECEIPTS, id);
     }
 }

@@ -150,7 +150,7 @@ impl Edit<'_, part::Queue> {
 
     /// Takes events off the queue. Changes nothing and returns `None` unless each is pending, and
     /// named once. An edit does this at most once.
-    pub(super) fn take_events(&mut self, seqs: &[Seq]) -> Result<Option<Events>> {
+    pub(in crate::rules) fn take_events(&mut self, seqs: &[Seq]) -> Result<Option<Events>> {
         let mut sorted = SmallVec::from_slice(seqs);
         sorted.sort_unstable();
         if sorted.windows(2).any(|pair| pair[0] == pair[1]) {

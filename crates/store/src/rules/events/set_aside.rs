@@ -139,7 +139,7 @@ impl Edit<'_, part::Queue> {
     }
 
     /// The event that a failure stands for, if it was set aside. Fails while it cannot be read.
-    pub(super) fn take_back_event(&mut self, failure: &Failure) -> Result<Option<Event>> {
+    pub(in crate::rules) fn take_back_event(&mut self, failure: &Failure) -> Result<Option<Event>> {
         let (EventId::Local { seq, .. }, true) = (&failure.id, is_for_a_row(failure)) else {
             return Ok(None);
         };
@@ -151,7 +151,7 @@ impl Edit<'_, part::Queue> {
     }
 
     /// Deletes an event that was set aside, and tells its sender and whoever asks after its own id.
-    pub(super) fn give_up_event(&mut self, seq: Seq, is_forced: bool) -> Result<()> {
+    pub(in crate::rules) fn give_up_event(&mut self, seq: Seq, is_forced: bool) -> Result<()> {
         let event = read_for_dismissal(self.stored.get(&EVENTS, &seq), is_forced)?;
         self.delete(&EVENTS, &seq);
         let Some(event) = event else { return Ok(()) };

@@ -147,7 +147,7 @@ impl Edit<'_, part::Waves> {
         }
     }
 
-    pub(super) fn commit_run(&mut self, handled: &Handled, event: &Event, seq: Seq) -> Result<()> {
+    pub(in crate::rules) fn commit_run(&mut self, handled: &Handled, event: &Event, seq: Seq) -> Result<()> {
         if is_stand_in(event) {
             self.timers().fire_timers_without_marker(event.seq)?;
             return self.outcomes().conclude(event, Err(malformed_row_error(EVENTS.kind)), seq);

@@ -105,7 +105,7 @@ impl Edit<'_, part::Quota> {
         Ok(self.lack(growth)?.is_none())
     }
 
-    pub(super) fn check_room_for(&mut self, growth: Growth) -> Result<()> {
+    pub(in crate::rules) fn check_room_for(&mut self, growth: Growth) -> Result<()> {
         let Some(lack) = self.lack(growth)? else { return Ok(()) };
         if lack == Lack::Disk {
             let message = "the disk of a store that holds the space is nearly full, so it takes no new data";
@@ -119,7 +119,7 @@ impl Edit<'_, part::Quota> {
     }
 
     /// Comes before all that a client adds to the space.
-    pub(super) fn check_room(&mut self) -> Result<()> {
+    pub(in crate::rules) fn check_room(&mut self) -> Result<()> {
         self.check_room_for(Growth::New).map(|()| self.take_into_use())
     }
 
@@ -135,7 +135,7 @@ impl Edit<'_, part::Quota> {
     }
 
     /// Comes after every rule.
-    pub(super) fn check_unasked_growth(&mut self) -> Result<()> {
+    pub(in crate::rules) fn check_unasked_growth(&mut self) -> Result<()> {
         let is_closed = |header: &Header| header.is_being_deleted() || header.is_off_limits();
         if self.gathered.has_asked_for_room || is_closed(&self.header) || is_closed(self.before) {
             return Ok(());
