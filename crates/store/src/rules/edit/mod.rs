@@ -3,32 +3,26 @@
 //! An edit collects its rows, and keeps the header as it was. So one that fails leaves nothing behind. It does change the
 //! space's cache, which is then dropped.
 
+mod gathered;
 mod parts;
 mod writes;
 
-use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::ops::Deref;
 
 use serde::Serialize;
-use smallvec::SmallVec;
 use tidewell_model::era::Era;
-use tidewell_model::event::EventStatus;
-use tidewell_model::feed::FeedItem;
-use tidewell_model::load::Versioned;
-use tidewell_model::outbox::OutboxRow;
 use tidewell_model::storage::Table;
 use tidewell_model::trace::{Detail, Notes};
-use tidewell_model::{DocId, ErrorCode, Leadership, Millis, Name, Now, Seq, limits};
+use tidewell_model::{ErrorCode, Leadership, Millis, Name, Now, Seq, limits};
 
+use self::gathered::Gathered;
 use self::parts::TendsAllRows;
 pub use self::writes::Writes;
-use super::effects::outbox::Outgoing;
-use super::{Cache, CountFor, Overdraft, Unwritten};
-use crate::admission::{Finished, RequestTag, Seniority};
-use crate::format::rows::RequestKey;
+use super::{Cache, Overdraft, Unwritten};
+use crate::admission::{Finished, Seniority};
 use crate::format::{Family, Header, KeyPart, Reader, Row};
-use crate::known_keys::{KeyTime, KnownKeys};
+use crate::known_keys::KnownKeys;
 use crate::problem::{Problem, Result};
 use crate::{Counters, Executors, Keyring, part};
 
@@ -119,7 +113,7 @@ impl Yield {
 
     /// With the new events.
     pub fn bytes(&self) -> usize {
-        self.writes.bytes() + self.gathered.accepted_bytes
+        self.writes.bytes() + self.gathered.queue.accepted_bytes
     }
 }
 
@@ -134,107 +128,13 @@ pub struct Subject<'a> {
     pub known_keys: &'a mut KnownKeys,
 }
 
-/// What an edit has gathered so far, besides its header and its rows.
-#[derive(Debug, Default)]
-pub struct Gathered {
-    /// That of the idempotency key which it has used.
-    pub(super) key_time: KeyTime,
-    pub(super) outgoing: BTreeMap<Name, Outgoing>,
-    /// The size of those rows.
-    pub(super) outgoing_bytes: usize,
-    /// Those that have been written, by target.
-    pub sent: Vec<(Name, Vec<OutboxRow>)>,
-    pub accepted: Unwritten,
-    /// What those would take as rows.
-    pub(super) accepted_bytes: usize,
-    /// The events that have left the queue, in rising order.
-    pub taken: SmallVec<[Seq; 2]>,
-    /// What to tell the holder.
-    pub items: Vec<FeedItem>,
-    pub finished: Vec<EventStatus>,
-    /// The documents and derived values that it wrote, if the space is watched.
-    pub values: Vec<(DocId, Option<Versioned>)>,
-    /// The documents that it wrote, if a change feed covers the space.
-    pub logged: Vec<super::LoggedWrite>,
-    /// Sends the holder a feed even if the seq has not risen.
-    pub repeat_feed: bool,
-    pub nudge: bool,
-    /// The request that has asked for room in an overloaded space.
-    pub applicant: Option<RequestTag>,
-    pub needs_count: Option<CountFor>,
-    pub overdraft: Overdraft,
-    pub(super) has_asked_for_room: bool,
-    /// What noting the space's size has written, which is no growth.
-    pub(super) size_row_bytes: usize,
-    /// See [`crate::Output::needs_referees`].
-    pub needs_referees: bool,
-    /// The first of the HTTP requests that it has queued.
-    pub first_request: Option<RequestKey>,
-    /// One that it has put off for long, which need not wait if its host answers another.
-    pub dozing_request: Option<RequestKey>,
-    /// Those that it has cancelled.
-    pub withdrawn_requests: Vec<crate::Due>,
-    /// What has shown this edit that the space has lost commits.
-    pub rollback: Option<String>,
-}
-
-impl Gathered {
-    fn clear(&mut self) {
-        // Names each field, so that none is left for the next edit.
-        let Self {
-            key_time,
-            outgoing,
-            outgoing_bytes,
-            sent,
-            accepted,
-            accepted_bytes,
-            taken,
-            items,
-            finished,
-            values,
-            logged,
-            repeat_feed,
-            nudge,
-            applicant,
-            needs_count,
-            overdraft,
-            has_asked_for_room,
-            size_row_bytes,
-            needs_referees,
-            first_request,
-            dozing_request,
-            withdrawn_requests,
-            rollback,
-        } = self;
-        (*key_time, *outgoing_bytes, *accepted_bytes, *repeat_feed, *nudge, *applicant) = Default::default();
-        (*needs_count, *overdraft, *has_asked_for_room, *size_row_bytes) = Default::default();
-        (*needs_referees, *first_request, *dozing_request, *rollback) = Default::default();
-        (*accepted, *taken) = Default::default();
-        if !outgoing.is_empty() {
-            outgoing.clear();
-        }
-        withdrawn_requests.clear();
-        empty(sent);
-        empty(items);
-        empty(finished);
-        empty(values);
-        empty(logged);
-    }
-}
-
-/// Keeps as much memory as most edits need.
-fn empty<T>(list: &mut Vec<T>) {
-    list.clear();
-    list.shrink_to(64);
-}
-
 impl<'a> Edit<'a> {
     /// `yields` must be clear.
     #[inline]
     pub fn new(setting: &'a Setting<'a>, subject: Subject<'a>, yields: &'a mut Yield) -> Self {
         let Subject { stored, before, header, unwritten, cache, known_keys } = subject;
         let Yield { writes, gathered, counters, runs, notes } = yields;
-        gathered.overdraft = setting.overdraft;
+        gathered.quota.overdraft = setting.overdraft;
         Self {
             setting,
             stored,
@@ -288,7 +188,7 @@ impl<'a> Edit<'a> {
     pub fn abort(&mut self, problem: &Problem) {
         *self.header.0 = self.before.clone();
         if self.written_bytes() > 0
-            || !self.gathered.0.taken.is_empty()
+            || !self.gathered.0.queue.taken.is_empty()
             || !matches!(problem, Problem::Refused(_))
         {
             self.cache.clear();
@@ -352,12 +252,12 @@ impl<'a, P> Edit<'a, P> {
     }
 
     pub(super) fn written_bytes(&self) -> usize {
-        self.writes.bytes() + self.gathered.0.accepted_bytes
+        self.writes.bytes() + self.gathered.0.queue.accepted_bytes
     }
 
     /// Whether the edit has outgrown what it may add to a log entry.
     pub(super) fn check_size(&self, limit: usize) -> Result<()> {
-        if self.written_bytes() + self.gathered.0.outgoing_bytes <= limit {
+        if self.written_bytes() + self.gathered.0.outbox.outgoing_bytes <= limit {
             return Ok(());
         }
         let message = format!("the request writes more than the limit of {} MiB", limit >> 20);

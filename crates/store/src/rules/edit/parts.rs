@@ -87,26 +87,26 @@ parts! {
         header first_event_mut: Seq = first_event;
         header pending_events_mut: u64 = pending_events;
         cache tallies_mut: Tallies = tallies;
-        gathered accepted_mut: Unwritten = accepted;
-        gathered accepted_bytes_mut: usize = accepted_bytes;
-        gathered applicant_mut: Option<RequestTag> = applicant;
-        gathered items_mut: Vec<FeedItem> = items;
-        gathered taken_mut: SmallVec<[Seq; 2]> = taken;
+        gathered accepted_mut: Unwritten = queue.accepted;
+        gathered accepted_bytes_mut: usize = queue.accepted_bytes;
+        gathered applicant_mut: Option<RequestTag> = queue.applicant;
+        gathered items_mut: Vec<FeedItem> = holder.items;
+        gathered taken_mut: SmallVec<[Seq; 2]> = queue.taken;
     }
     Lease {
         calls changes, life, usage;
         header epoch_mut: Epoch = epoch;
         header last_wave_mut: Option<WaveFate> = last_wave;
         header lease_mut: Option<Lessee> = lease;
-        gathered nudge_mut: bool = nudge;
-        gathered repeat_feed_mut: bool = repeat_feed;
+        gathered nudge_mut: bool = holder.nudge;
+        gathered repeat_feed_mut: bool = holder.repeat_feed;
     }
     Waves {
         calls changes, failures, followed, logs, outbox, outcomes, queue, quota, requests, timers, triggers,
             values;
         header last_wave_mut: Option<WaveFate> = last_wave;
-        gathered items_mut: Vec<FeedItem> = items;
-        gathered repeat_feed_mut: bool = repeat_feed;
+        gathered items_mut: Vec<FeedItem> = holder.items;
+        gathered repeat_feed_mut: bool = holder.repeat_feed;
     }
     Values {
         calls followed, quota;
@@ -114,8 +114,8 @@ parts! {
         header failures_uncounted_mut: bool = cold.trouble.failures_uncounted;
         header index_errors_mut: u64 = cold.trouble.index_errors;
         header listed_failures_mut: u64 = cold.trouble.listed_failures;
-        gathered values_mut: Vec<(DocId, Option<Versioned>)> = values;
-        gathered logged_mut: Vec<crate::rules::LoggedWrite> = logged;
+        gathered values_mut: Vec<(DocId, Option<Versioned>)> = written.values;
+        gathered logged_mut: Vec<crate::rules::LoggedWrite> = written.logged;
     }
     Outcomes {
         calls expiry, failures, followed, outbox;
@@ -136,9 +136,9 @@ parts! {
         header outbox_rows_mut: u64 = outbox_rows;
         cache outbox_ends_mut: Partners<OutboxEnds> = outbox_ends;
         cache own_sends_mut: OwnSends = own_sends;
-        gathered outgoing_mut: BTreeMap<Name, Outgoing> = outgoing;
-        gathered outgoing_bytes_mut: usize = outgoing_bytes;
-        gathered sent_mut: Vec<(Name, Vec<OutboxRow>)> = sent;
+        gathered outgoing_mut: BTreeMap<Name, Outgoing> = outbox.outgoing;
+        gathered outgoing_bytes_mut: usize = outbox.outgoing_bytes;
+        gathered sent_mut: Vec<(Name, Vec<OutboxRow>)> = outbox.sent;
     }
     Inbox {
         calls deletion, failures, life, outbox, outcomes, programs, queue, quota;
@@ -167,9 +167,9 @@ parts! {
         calls failures, outcomes, programs, queue, quota, secrets;
         header request_floor_mut: UnixMs = cold.http.request_floor;
         header requests_mut: u64 = cold.http.requests;
-        gathered dozing_request_mut: Option<RequestKey> = dozing_request;
-        gathered first_request_mut: Option<RequestKey> = first_request;
-        gathered withdrawn_requests_mut: Vec<crate::Due> = withdrawn_requests;
+        gathered dozing_request_mut: Option<RequestKey> = requests.dozing;
+        gathered first_request_mut: Option<RequestKey> = requests.first;
+        gathered withdrawn_requests_mut: Vec<crate::Due> = requests.withdrawn;
     }
     Secrets {
         calls keys, quota;
@@ -194,7 +194,7 @@ parts! {
         header change_weight_mut: u64 = change_weight;
         header derived_change_mut: Seq = derived_change;
         cache changes_mut: Option<Changes> = changes;
-        gathered items_mut: Vec<FeedItem> = items;
+        gathered items_mut: Vec<FeedItem> = holder.items;
     }
     Triggers {
         calls changes, followed, outcomes, programs, queue, quota, timers;
@@ -216,10 +216,10 @@ parts! {
         cache books_mut: Option<Box<Books>> = books;
         cache risked_bytes_mut: u64 = risked_bytes;
         cache size_mut: Option<Size> = size;
-        gathered has_asked_for_room_mut: bool = has_asked_for_room;
-        gathered needs_count_mut: Option<CountFor> = needs_count;
-        gathered overdraft_mut: Overdraft = overdraft;
-        gathered size_row_bytes_mut: usize = size_row_bytes;
+        gathered has_asked_for_room_mut: bool = quota.has_asked_for_room;
+        gathered needs_count_mut: Option<CountFor> = quota.needs_count;
+        gathered overdraft_mut: Overdraft = quota.overdraft;
+        gathered size_row_bytes_mut: usize = quota.size_row_bytes;
     }
     Usage {
         calls quota;

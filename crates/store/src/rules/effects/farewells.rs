@@ -39,7 +39,7 @@ impl Edit<'_, part::Outbox> {
     }
 
     pub(in crate::rules) fn bid_farewell(&mut self, partner: &Name) -> Result<()> {
-        if !self.gathered.outgoing.contains_key(partner) {
+        if !self.gathered.outbox.outgoing.contains_key(partner) {
             self.send(partner, Hops::NONE, Cause::NONE, Parcel::Farewell(self.tenant()))?;
             self.disown_rows_for(partner);
         }

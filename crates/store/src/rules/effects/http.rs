@@ -92,7 +92,7 @@ impl Edit<'_, part::Requests> {
     pub(super) fn schedule_request(&mut self, key: RequestKey, pending: &PendingRequest) {
         *self.header.request_floor_mut() = self.header.cold.http.request_floor.min(key.0);
         *self.gathered.first_request_mut() =
-            Some(self.gathered.first_request.map_or(key, |first| first.min(key)));
+            Some(self.gathered.requests.first.map_or(key, |first| first.min(key)));
         self.quota().waive();
         self.put(&REQUESTS, &key, pending);
     }

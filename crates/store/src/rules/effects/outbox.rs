@@ -184,7 +184,7 @@ impl Edit<'_, part::Outbox> {
             cause.leave_space();
         }
         let parcel = self.dated(target, parcel, self.setting.now.latest() + self.setting.now.set_back);
-        if !self.gathered.outgoing.contains_key(target) {
+        if !self.gathered.outbox.outgoing.contains_key(target) {
             let ends = match self.outbox_ends(target) {
                 Err(Problem::Malformed(kind)) => return self.outcomes().report_loss(kind).map(|()| None),
                 ends => ends?.unwrap_or(self.first_outbox_ends()),
@@ -194,7 +194,7 @@ impl Edit<'_, part::Outbox> {
             }
             self.gathered.outgoing_mut().insert(target.clone(), Outgoing { ends, rows: Vec::new() });
         }
-        let last = self.gathered.outgoing[target].ends.last;
+        let last = self.gathered.outbox.outgoing[target].ends.last;
         let place = RowPlace { number: last.number + 1, leadership: self.setting.leadership };
         let asker = parcel.letter().filter(|(_, it)| it.reply_to.is_some()).map(|(sender, _)| sender.clone());
         // A retry is answered under its first place.
@@ -215,7 +215,7 @@ impl Edit<'_, part::Outbox> {
 
     /// `None` if nothing has ever been sent there.
     pub(super) fn last_row_for(&mut self, target: &Name) -> Result<Option<u64>> {
-        let unwritten = self.gathered.outgoing.get(target).map(|it| it.ends);
+        let unwritten = self.gathered.outbox.outgoing.get(target).map(|it| it.ends);
         Ok(unwritten.or(absent_if_malformed(self.outbox_ends(target))?).map(|ends| ends.last.number))
     }
 
@@ -228,7 +228,7 @@ impl Edit<'_, part::Outbox> {
 
     /// Writes the rows that `send` has collected.
     pub(in crate::rules) fn flush_outbox(&mut self) -> Result<()> {
-        if !self.gathered.outgoing.is_empty() && !self.has_raised_seq() {
+        if !self.gathered.outbox.outgoing.is_empty() && !self.has_raised_seq() {
             self.next_seq();
         }
         // A row that is taken at once may add others, such as its bounce.

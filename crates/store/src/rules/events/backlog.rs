@@ -120,7 +120,7 @@ impl Edit<'_, part::Queue> {
         if self.cache.tallies.events.is_none() {
             let unread = self.header.first_event..self.before.seq + 1;
             let mut tally = EventTally { lines: HashMap::default(), counted: 0, unread };
-            self.gathered.accepted.0.iter().for_each(|event| tally.add(event));
+            self.gathered.queue.accepted.0.iter().for_each(|event| tally.add(event));
             self.cache.tallies_mut().events = Some(Box::new(tally));
         }
     }
@@ -139,7 +139,7 @@ impl Edit<'_, part::Queue> {
                     tally.unread.start = seq;
                     return Ok(false);
                 }
-                if self.gathered.taken.binary_search(&seq).is_err() {
+                if self.gathered.queue.taken.binary_search(&seq).is_err() {
                     tally.add(&decode_event(self.stored.space, seq, row));
                 }
                 (rows, bytes, next) = (rows + 1, bytes + row.len(), seq + 1);

@@ -36,7 +36,7 @@ impl Edit<'_, part::Timers> {
         if firsts.is_empty() {
             return Ok(());
         }
-        let in_memory = self.unwritten.0.iter().chain(&self.gathered.accepted.0);
+        let in_memory = self.unwritten.0.iter().chain(&self.gathered.queue.accepted.0);
         let mut marked = BTreeSet::from_iter(in_memory.filter_map(|event| group_of(event)));
         self.stored.walk_queue(self.before, 0, |seq, row| {
             marked.extend(row.and_then(|row| group_of(&decode_event(self.stored.space, seq, row))));

@@ -137,11 +137,11 @@ impl Edit<'_, part::Quota> {
     /// Comes after every rule.
     pub(in crate::rules) fn check_unasked_growth(&mut self) -> Result<()> {
         let is_closed = |header: &Header| header.is_being_deleted() || header.is_off_limits();
-        if self.gathered.has_asked_for_room || is_closed(&self.header) || is_closed(self.before) {
+        if self.gathered.quota.has_asked_for_room || is_closed(&self.header) || is_closed(self.before) {
             return Ok(());
         }
         let bytes = self.writes.put_bytes();
-        if self.gathered.accepted_bytes > 0 || bytes > BOOKKEEPING_BYTES {
+        if self.gathered.queue.accepted_bytes > 0 || bytes > BOOKKEEPING_BYTES {
             self.check_room_for(Growth::New)
         } else if self.writes.puts().any(|(table, _)| period_of_keys(table).is_some()) {
             self.check_room_for(Growth::Answer(bytes as i64))

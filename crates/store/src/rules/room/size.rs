@@ -101,7 +101,7 @@ impl Edit<'_, part::Quota> {
     }
 
     pub(super) fn ask_for_count(&mut self, purpose: CountFor, is_needed: bool) {
-        *self.gathered.needs_count_mut() = self.gathered.needs_count.max(is_needed.then_some(purpose));
+        *self.gathered.needs_count_mut() = self.gathered.quota.needs_count.max(is_needed.then_some(purpose));
     }
 
     pub(in crate::rules) fn is_full(&mut self) -> Result<bool> {
@@ -143,17 +143,18 @@ impl Edit<'_, part::Quota> {
             return Ok(());
         }
         let limit = self.setting.space_bytes;
-        if !self.gathered.taken.is_empty() || self.writes.has_deletions() {
+        if !self.gathered.queue.taken.is_empty() || self.writes.has_deletions() {
             // Asks for a count, or events that wait would fail although there is room.
             self.is_full()?;
             // Else a confined program would be refused by a count from before the owner made room.
             let is_over_share = self.size()?.counted > self.share();
             // Each wave deletes its events.
             let is_worth_it =
-                self.gathered.taken.is_empty() || self.gathered.overdraft.refused_share.is_some();
+                self.gathered.queue.taken.is_empty() || self.gathered.quota.overdraft.refused_share.is_some();
             self.ask_for_count(CountFor::Listing, is_over_share && is_worth_it);
         }
-        *self.header.unsaved_growth_mut() += (self.written_bytes() - self.gathered.size_row_bytes) as u64;
+        *self.header.unsaved_growth_mut() +=
+            (self.written_bytes() - self.gathered.quota.size_row_bytes) as u64;
         if self.header.unsaved_growth < MAX_STEP.min(limit / 64) {
             return Ok(());
         }

@@ -62,7 +62,7 @@ impl Edit<'_, part::Quota> {
     /// Comes before each refusal after which the holder opens the space afresh.
     pub(super) fn pace_reopening(&mut self) -> Result<()> {
         let now = self.setting.now.mono;
-        if now < self.gathered.overdraft.reopens_from {
+        if now < self.gathered.quota.overdraft.reopens_from {
             return Err(Problem::overloaded("the space's derived values have just been stopped"));
         }
         self.gathered.overdraft_mut().reopens_from = now + REOPEN_EVERY;

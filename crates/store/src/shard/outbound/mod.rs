@@ -300,7 +300,7 @@ impl Shard {
             outbound.wake(space, host, now.mono);
         }
         let finished = self.chore(context, space, |edit| {
-            Ok((edit.requests().finish_request(answer)?, edit.gathered.dozing_request))
+            Ok((edit.requests().finish_request(answer)?, edit.gathered.requests.dozing))
         });
         let frees_a_limit = due.as_ref().is_some_and(|due| due.limit.is_some());
         match (finished, due) {

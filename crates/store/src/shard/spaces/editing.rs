@@ -147,8 +147,8 @@ impl Shard {
             yields,
         );
         edit.apply(rule).inspect_err(|problem| edit.abort(problem))?;
-        if edit.gathered.overdraft != setting.overdraft {
-            self.quota.overdrafts.set(space, edit.gathered.overdraft, now.mono);
+        if edit.gathered.quota.overdraft != setting.overdraft {
+            self.quota.overdrafts.set(space, edit.gathered.quota.overdraft, now.mono);
         }
         if edit.header.outbox_rows > 0
             && edit.has_changes()
@@ -162,17 +162,17 @@ impl Shard {
     /// What a rule asks of its shard even if it fails.
     fn take_requests(&mut self, context: &mut Context<'_>, space: &Name, has_succeeded: bool) {
         let gathered = &self.spaces.yields.gathered;
-        if let Some(purpose) = gathered.needs_count {
+        if let Some(purpose) = gathered.quota.needs_count {
             self.quota.counts.ask_for(space, purpose, context.now.mono);
         }
-        if gathered.overdraft.has_drawn {
+        if gathered.quota.overdraft.has_drawn {
             self.quota.overdrafts.set(space, self.quota.overdrafts.of(space), context.now.mono);
         }
         context.out.needs_referees |= gathered.needs_referees;
-        if let Some(key) = gathered.first_request {
+        if let Some(key) = gathered.requests.first {
             self.outbound.on_queued(space, key);
         }
-        if let Some(ticket) = gathered.applicant {
+        if let Some(ticket) = gathered.queue.applicant {
             context.admission.on_verdict(space, ticket, has_succeeded);
         }
     }
@@ -201,19 +201,20 @@ impl Shard {
             context.txn.allow_cut();
         }
         writes.apply(context.txn);
-        let bytes = bytes + self.recorder.record(context.txn, space, (&before, header), &gathered.logged);
+        let bytes =
+            bytes + self.recorder.record(context.txn, space, (&before, header), &gathered.written.logged);
 
         let committed = resident.horizon.advance(context.layers, header.seq);
-        let has_news = header.seq > before.seq || header.epoch != before.epoch || gathered.repeat_feed;
+        let has_news = header.seq > before.seq || header.epoch != before.epoch || gathered.holder.repeat_feed;
         if let Some(holder) = header.holder().filter(|_| has_news) {
             // The holder's waves follow this edit in the same log, so they commit only if it does.
-            let (out, items) = (&mut context.out.immediate, gathered.items.drain(..));
-            resident.feed.push(out, space, holder, before.seq, items, (committed, gathered.nudge));
+            let (out, items) = (&mut context.out.immediate, gathered.holder.items.drain(..));
+            resident.feed.push(out, space, holder, before.seq, items, (committed, gathered.holder.nudge));
         }
-        self.channels.push(space, header, &gathered.values, context.now.mono, held);
+        self.channels.push(space, header, &gathered.written.values, context.now.mono, held);
         held.extend(gathered.rollback.take().map(|evidence| Action::ReportRollback(space.clone(), evidence)));
 
-        held.extend(gathered.withdrawn_requests.iter().filter_map(|due| self.outbound.withdraw(space, due)));
+        held.extend(gathered.requests.withdrawn.iter().filter_map(|due| self.outbound.withdraw(space, due)));
 
         let is_first = resident.open.is_none();
         let edit = open.note(&mut resident.open, (space, place), &before, bytes);
@@ -223,14 +224,14 @@ impl Shard {
             self.waiters.finish(space, &status, held);
             held.extend(edit.finish(status));
         }
-        if !gathered.taken.is_empty() {
-            edit.unwritten.0.retain(|event| gathered.taken.binary_search(&event.seq).is_err());
+        if !gathered.queue.taken.is_empty() {
+            edit.unwritten.0.retain(|event| gathered.queue.taken.binary_search(&event.seq).is_err());
         }
-        gathered.accepted.0.drain(..).for_each(|event| edit.unwritten.0.push(event));
+        gathered.queue.accepted.0.drain(..).for_each(|event| edit.unwritten.0.push(event));
 
         let header = header.clone();
         self.track(space, &before, &header);
-        for (target, rows) in self.spaces.yields.gathered.sent.drain(..) {
+        for (target, rows) in self.spaces.yields.gathered.outbox.sent.drain(..) {
             self.drain.on_written((space.clone(), target), rows);
         }
         if is_first {
