@@ -74,7 +74,7 @@ impl Priority {
 }
 
 /// A job's claim on one wake-up. It lapses once the job has been woken by anything else.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Waiter {
     pub job: JobId,
     pub ticket: u32,

@@ -29,17 +29,17 @@ impl Quota {
         output: &RunOutput,
         lack: Option<Lack>,
     ) -> bool {
-        let sets = || output.outcome.is_ok() && scheduler[id].attempt.writes.values().any(Option::is_some);
+        let sets = || output.outcome.is_ok() && scheduler[id].attempt().writes.values().any(Option::is_some);
         let must_wait = lack == Some(Lack::Disk)
             || now < self.lacks_disk_until
                 && (lack.is_some() || sets() || needs_room(&output.outcome, &output.effects));
-        scheduler[id].lacks_disk = must_wait;
+        scheduler[id].note_lack_of_disk(must_wait);
         if must_wait {
             mark!("a handler waits for room on a disk");
             scheduler.spoil(view, id);
             scheduler.set_aside(view, id);
             // It has lost to no writer, so none need give way to it.
-            scheduler[id].losses = Default::default();
+            scheduler[id].forget_losses();
             scheduler.rest(id, now + TRY_AGAIN_AFTER);
         }
         must_wait

@@ -97,7 +97,7 @@ impl Quota {
         if rows == 0 || self.fits_outbox(scheduler, journal, id, rows) {
             return true;
         }
-        if !std::mem::replace(&mut scheduler[id].counted_outbox, true) {
+        if scheduler[id].may_count_outbox() {
             scheduler.spoil(view, id);
             let asks_whose = cx.now >= self.recount_senders_at;
             scheduler.wait_for_loads(
@@ -114,9 +114,9 @@ impl Quota {
     /// True if it has failed the run.
     pub fn fail_if_full(&self, scheduler: &Scheduler, id: JobId, output: &mut RunOutput) -> bool {
         let (job, quota) = (&scheduler[id], self);
-        let lacks_room = matches!(&job.task, Task::Handle(event) if event.seq <= quota.full_at)
+        let lacks_room = matches!(job.task(), Task::Handle(event) if event.seq <= quota.full_at)
             && match output.outcome {
-                Ok(_) if job.attempt.writes.values().any(Option::is_some) => true,
+                Ok(_) if job.attempt().writes.values().any(Option::is_some) => true,
                 _ => needs_room(&output.outcome, &output.effects),
             };
         if lacks_room {
@@ -143,11 +143,11 @@ impl Quota {
     ) {
         let job = &scheduler[id];
         if let Some(OverShare { refused, programs, through: (seq, until) }) = self.over_share.as_deref()
-            && let Task::Handle(event) = &job.task
+            && let Task::Handle(event) = job.task()
             && (event.seq <= *seq && now < *until && programs.contains(&event.program)
                 || refused.contains(&event.seq))
             && view.is_confined(&event.program)
-            && (output.outcome.is_ok() && job.attempt.writes.values().any(Option::is_some)
+            && (output.outcome.is_ok() && job.attempt().writes.values().any(Option::is_some)
                 || needs_share(&output.outcome, &output.effects))
         {
             fail(output, format!("the run would take the space past the limit {}", limits::CONFINED_SHARE));
@@ -159,7 +159,7 @@ impl Quota {
         let all =
             quota.counted_rows + journal.effects_committed() - quota.counted_at + journal.effects() + rows;
         if quota.counted_rows >= limits::OUTBOX_ROWS_FOR_POSTS
-            && let Task::Handle(event) = &scheduler[id].task
+            && let Task::Handle(event) = scheduler[id].task()
         {
             *quota.asked.entry(event.program.clone()).or_default() += rows;
             if all > limits::OUTBOX_ROWS && quota.is_modest(&event.program) {
@@ -179,7 +179,7 @@ impl Quota {
         effects: &[Effect],
         limit: u64,
     ) -> bool {
-        let Task::Handle(event) = &scheduler[id].task else { return false };
+        let Task::Handle(event) = scheduler[id].task() else { return false };
         let targets = Vec::from_iter(effects.iter().filter_map(|effect| match effect {
             Effect::Send { target, letter, .. } if *target == view.lease.name => Some(&letter.program),
             _ => None,

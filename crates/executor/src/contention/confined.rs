@@ -42,6 +42,6 @@ impl Contention {
 
     fn is_confined_work(&self, scheduler: &Scheduler, id: JobId) -> bool {
         let last = scheduler.end_of_waits(id);
-        last.is_some_and(|(last, _)| scheduler[last].wanted_by == WantedBy::ConfinedOnly)
+        last.is_some_and(|(last, _)| scheduler[last].wanted_by() == WantedBy::ConfinedOnly)
     }
 }

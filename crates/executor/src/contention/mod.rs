@@ -30,7 +30,7 @@ use crate::cache::JobId;
 use crate::context::{Context, Purpose};
 use crate::rare::has_a_blank;
 use crate::scheduler::Scheduler;
-use crate::scheduler::job::{LOSSES_ALLOWED, Losses, Wait};
+use crate::scheduler::job::{LOSSES_ALLOWED, Wait};
 use crate::scheduler::shields::MAX_SHIELD;
 use crate::scheduler::slice::LONG_RUN_SLICES;
 use crate::view::View;
@@ -178,16 +178,16 @@ impl Contention {
     /// The job has waited for an index to catch up. The next wave lets the writes go that would put it behind again.
     pub fn get_into_next_wave(&mut self, view: &View, scheduler: &mut Scheduler, id: JobId, now: Millis) {
         let Some(job) = scheduler.get_mut(id) else { return };
-        job.losses = Losses { count: job.losses.count.max(LOSSES_ALLOWED), to_clients: true };
+        job.count_as_starved_by_clients();
         self.shield_if_starved(view, scheduler, id, now);
         scheduler.put_off_closing();
     }
 
     pub fn shield_if_starved(&mut self, view: &View, scheduler: &mut Scheduler, id: JobId, now: Millis) {
         let job = &scheduler[id];
-        let losses = job.losses;
+        let losses = job.losses();
         if !losses.are_too_many()
-            || job.wanted_by == WantedBy::Nobody
+            || job.wanted_by() == WantedBy::Nobody
             || job.rerun_due().is_some()
             || self.owes_writers(view, scheduler, id, now)
             || self.confined_work_must_yield(scheduler, id, now)
@@ -196,15 +196,13 @@ impl Contention {
         }
         // The handler's shield outlasts this job, so the turn goes on for the next value that it needs.
         if let Some(handler) = scheduler.handler_behind(view, id) {
-            let shared = &mut scheduler[handler].losses;
-            shared.count = shared.count.max(losses.count);
-            shared.to_clients |= losses.to_clients;
+            scheduler[handler].raise_losses(losses);
             self.shield_if_starved(view, scheduler, handler, now);
         }
         mark!("a job that keeps losing is shielded");
         scheduler.shield(id, now + self.patience_of(view, scheduler, id));
-        scheduler[id].shielded_since = Some(now);
-        scheduler[id].shield_limit = now.saturating_add(self.time_for_loads(view, scheduler, id));
+        let limit = now.saturating_add(self.time_for_loads(view, scheduler, id));
+        scheduler[id].on_shielded(now, limit);
         if losses.to_clients {
             self.want_turn();
         }
@@ -223,18 +221,18 @@ impl Contention {
     fn patience_of(&self, view: &View, scheduler: &Scheduler, id: JobId) -> Millis {
         let job = &scheduler[id];
         let most = if self.must_get_through(view, scheduler, id) {
-            MAX_SHIELD.max(2 * job.slowest_load)
+            MAX_SHIELD.max(2 * job.slowest_load())
         } else {
             MAX_SHIELD
         };
-        backoff(FIRST_SHIELD, most, job.losses.count.saturating_sub(LOSSES_ALLOWED))
+        backoff(FIRST_SHIELD, most, job.losses().count.saturating_sub(LOSSES_ALLOWED))
     }
 
     /// How long it waits for all of them.
     fn time_for_loads(&self, view: &View, scheduler: &Scheduler, id: JobId) -> Millis {
         let job = &scheduler[id];
         let most = if self.must_get_through(view, scheduler, id) { Millis::MAX } else { MAX_SHIELD };
-        backoff(FIRST_SHIELD, most, job.losses.count.saturating_sub(LOSSES_ALLOWED)).max(LEAST_FOR_LOADS)
+        backoff(FIRST_SHIELD, most, job.losses().count.saturating_sub(LOSSES_ALLOWED)).max(LEAST_FOR_LOADS)
     }
 
     /// Whether the turn's favourite has yet to get as far as the wave.
@@ -271,10 +269,10 @@ impl Contention {
             } else if scheduler.ready_for(id).is_some() {
                 scheduler.shield(id, now + FIRST_SHIELD);
             } else if self.must_get_through(view, scheduler, id)
-                && now < job.shield_limit
-                && scheduler.progress_of(id) != job.progress
+                && now < job.shield_limit()
+                && scheduler.progress_of(id) != job.progress()
             {
-                scheduler.shield(id, job.shield_limit.min(now + self.patience_of(view, scheduler, id)));
+                scheduler.shield(id, job.shield_limit().min(now + self.patience_of(view, scheduler, id)));
             } else {
                 scheduler.lift_shield(id);
             }
@@ -367,7 +365,7 @@ impl Contention {
 
     fn awaits_loads(&self, view: &View, scheduler: &Scheduler) -> bool {
         self.awaits_loads_until.is_some()
-            && self.awaited_jobs(view, scheduler).any(|id| scheduler[id].has_waited)
+            && self.awaited_jobs(view, scheduler).any(|id| scheduler[id].has_waited())
     }
 
     /// Whether a wave with others' work need not end the turn.
@@ -377,7 +375,7 @@ impl Contention {
     }
 
     pub fn turn_awaits_long_run(&self, view: &View, scheduler: &Scheduler) -> bool {
-        let is_long = |id: JobId| scheduler.runs_long(id) || scheduler[id].slices >= LONG_RUN_SLICES;
+        let is_long = |id: JobId| scheduler.runs_long(id) || scheduler[id].slices() >= LONG_RUN_SLICES;
         self.holds_turn()
             && self.awaited_jobs(view, scheduler).filter_map(|id| scheduler.ready_for(id)).any(is_long)
     }

@@ -29,19 +29,20 @@ impl Contention {
     /// Whether the job has lost through the longest of a read's turns, and a followed value is, or waits for, its result.
     pub(super) fn starves_a_trigger(&self, view: &View, scheduler: &Scheduler, id: JobId) -> bool {
         let job = &scheduler[id];
-        if job.losses.count <= LOSSES_OF_A_WHOLE_CALL + 1
-            || !matches!(job.task, Task::Derive(ix) if !view.cache[ix].is_index() && !self.has_had_its_turn(view, ix))
+        if job.losses().count <= LOSSES_OF_A_WHOLE_CALL + 1
+            || !matches!(*job.task(), Task::Derive(ix) if !view.cache[ix].is_index() && !self.has_had_its_turn(view, ix))
         {
             return false;
         }
         let mut behind = vec![job];
         while let Some(job) = behind.pop() {
-            if matches!(job.task, Task::Derive(ix) if view.is_followed(ix)) {
+            if matches!(*job.task(), Task::Derive(ix) if view.is_followed(ix)) {
                 return true;
             }
-            let waiters = job.waiters.iter();
-            behind
-                .extend(waiters.filter_map(|it| scheduler.get(it.job).filter(|job| job.ticket == it.ticket)));
+            let waiters = job.waiters().iter();
+            behind.extend(
+                waiters.filter_map(|it| scheduler.get(it.job).filter(|job| job.waiter(it.job) == *it)),
+            );
         }
         false
     }
@@ -56,7 +57,7 @@ impl Contention {
     ) -> bool {
         self.slow_values.0.retain(|_, until| now < *until);
         let job = &scheduler[id];
-        !job.demanded && matches!(job.task, Task::Derive(ix) if self.has_had_its_turn(view, ix))
+        !job.demanded() && matches!(*job.task(), Task::Derive(ix) if self.has_had_its_turn(view, ix))
     }
 
     fn has_had_its_turn(&self, view: &View, ix: CellIx) -> bool {
@@ -74,11 +75,11 @@ impl Contention {
         now: Millis,
     ) {
         let job = &scheduler[id];
-        let Some(since) = job.shield.and(job.shielded_since) else { return };
+        let Some(since) = job.shielded_since() else { return };
         let pause = if self.starves_a_trigger(view, scheduler, id) {
             mark!("a followed value gets through in a very long turn");
             PAUSES_PER_EFFORT * EFFORT_PER_LAST_TURN * (now - since)
-        } else if job.slices >= LONG_RUN_SLICES && has_met_a_limit(outcome) {
+        } else if job.slices() >= LONG_RUN_SLICES && has_met_a_limit(outcome) {
             MOST_PENALTY * job.cpu().as_millis() as Millis
         } else {
             return;

@@ -14,12 +14,12 @@ const SMALL_VALUE_BYTES: usize = KIB;
 impl Deriver<'_> {
     /// Drops the job's result if no wave can take it yet, and is then true.
     pub fn puts_value_off(&mut self, id: JobId, value: &DerivedValue) -> bool {
-        self.scheduler[id].has_large_value = value.size() > SMALL_VALUE_BYTES;
+        self.scheduler[id].note_large_value(value.size() > SMALL_VALUE_BYTES);
         self.awaits_wave_for_value(id)
     }
 
     pub fn awaits_wave_for_value(&mut self, id: JobId) -> bool {
-        let must_wait = self.graph.unsent_bytes >= MOST_UNSENT_BYTES && self.scheduler[id].has_large_value;
+        let must_wait = self.graph.unsent_bytes >= MOST_UNSENT_BYTES && self.scheduler[id].has_large_value();
         if must_wait {
             self.scheduler.start_afresh(self.view, id, true);
             self.await_wave(id);

@@ -19,7 +19,7 @@ impl Deriver<'_> {
             return;
         }
         let names: BTreeSet<_> = programs.iter().map(|(name, _)| name).collect();
-        for job in self.scheduler.jobs_where(|job| job.attempt.programs.iter().any(|p| names.contains(p))) {
+        for job in self.scheduler.jobs_where(|job| job.attempt().programs.iter().any(|p| names.contains(p))) {
             self.scheduler.lose(self.view, job, Cause::Client);
         }
         self.watches.if_used(|watches| watches.drop_results_of(self.view, &names));

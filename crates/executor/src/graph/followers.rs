@@ -129,20 +129,19 @@ impl Deriver<'_> {
         if self.graph.followers().patience_ends_at.is_some_and(|due| now >= due + STANDSTILL) {
             return self.graph.begin_patience(self.view, now);
         }
-        let is_deriving = self.scheduler.jobs().any(|job| matches!(job.task, Task::Derive(_)));
+        let is_deriving = self.scheduler.jobs().any(|job| matches!(*job.task(), Task::Derive(_)));
         self.graph.set_patience(is_deriving.then_some(now + VERY_SLOW_LOAD));
         let slow = self.scheduler.jobs_where(|job| {
-            matches!((&job.task, &job.wait), (Task::Derive(_), Wait::Loads { .. }))
-                && job.slowest_load.max(now - job.holding.moved_at) >= VERY_SLOW_LOAD
+            matches!((job.task(), job.wait()), (Task::Derive(_), Wait::Loads { .. }))
+                && job.slowest_load().max(now - job.holding().moved_at) >= VERY_SLOW_LOAD
         });
-        let waiters =
-            slow.into_iter().map(|id| Waiter { job: id, ticket: self.scheduler[id].ticket }).collect();
+        let waiters = slow.into_iter().map(|id| self.scheduler[id].waiter(id)).collect();
         self.count_followed_as_stuck(now, waiters);
     }
 
     fn count_followed_as_stuck(&mut self, now: Millis, waiters: Vec<Waiter>) {
         for id in self.scheduler.jobs_behind(waiters) {
-            if let Task::Derive(cell) = self.scheduler[id].task
+            if let Task::Derive(cell) = *self.scheduler[id].task()
                 && self.view.is_followed(cell)
                 && !self.view.node(cell).stuck
             {

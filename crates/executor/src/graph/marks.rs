@@ -124,11 +124,11 @@ impl Deriver<'_> {
         let count = self.view.node(ix).missed_waves.into();
         let job = self.scheduler.spawn(Task::Derive(ix), Losses { count, to_clients: count > 0 }, true);
         self.view.node(ix).job = Some(job);
-        self.scheduler[job].party = Party::of(&self.view.node(ix).program);
-        self.scheduler[job].wanted_by = self.view.who_wants(ix);
+        let party = Party::of(&self.view.node(ix).program);
+        self.scheduler[job].work_for(party, self.view.who_wants(ix));
         if self.view.cache[ix].is_index() {
             let runs = open_runs.min(MOST_BATCH.into()) as u16;
-            self.scheduler[job].quick_loads += QUICK_LOADS_PER_RUN * runs;
+            self.scheduler[job].allow_quick_loads(QUICK_LOADS_PER_RUN * runs);
         }
         job
     }

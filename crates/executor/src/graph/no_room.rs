@@ -67,7 +67,7 @@ impl Graph {
         value: &DerivedValue,
     ) -> bool {
         let (job, cache) = (&scheduler[id], &view.cache);
-        let Task::Derive(ix) = job.task else { return false };
+        let Task::Derive(ix) = *job.task() else { return false };
         if !self.may_not_grow(view, cx.now, ix) {
             return false;
         }
@@ -76,7 +76,7 @@ impl Graph {
             Edge::Range(range) => range.text_bytes(),
         };
         let old_inputs = cache[ix].node.iter().flat_map(|node| &node.inputs).map(bytes).sum();
-        let inputs = job.attempt.reads.iter().chain(job.needs.front()).map(bytes).sum();
+        let inputs = job.attempt().reads.iter().chain(job.needs().front()).map(bytes).sum();
         let old = cache[ix].visible().and_then(Option::as_ref).map_or(0, value_bytes);
         growth_of_value(old, value_bytes(value)) > 0 || growth_of_value(old_inputs, inputs) > 0
     }

@@ -48,21 +48,21 @@ impl Reads {
     /// For a job whose run has just ended.
     pub(super) fn share_run(&self, view: &mut View, scheduler: &mut Scheduler, id: JobId) {
         let job = &scheduler[id];
-        let Task::Answer(query) = &job.task else { return };
+        let Task::Answer(query) = job.task() else { return };
         let Some(call) = call_of(query) else { return };
-        let only_for = job.attempt.has_read_user.then_some(&call.user);
+        let only_for = job.attempt().has_read_user.then_some(&call.user);
         let equal = self.equal_calls.0[&question_of(call)]
             .range((only_for.cloned().unwrap_or_default(), JobId::default())..)
             .take_while(|(user, _)| only_for.is_none_or(|only| only == user));
-        let waiting = equal.map(|(_, id)| *id).filter(|id| scheduler[*id].attempt.outcome.is_none());
+        let waiting = equal.map(|(_, id)| *id).filter(|id| scheduler[*id].attempt().outcome.is_none());
         let mut result = None;
-        for other in Vec::from_iter(waiting.take(READS_COPIED / job.attempt.reads.len().max(1))) {
+        for other in Vec::from_iter(waiting.take(READS_COPIED / job.attempt().reads.len().max(1))) {
             mark!("a call takes the result of an equal one");
             scheduler.spoil(view, other);
-            let result = result.get_or_insert_with(|| LastResult::of(&scheduler[id].attempt, &view.cache));
+            let result = result.get_or_insert_with(|| LastResult::of(scheduler[id].attempt(), &view.cache));
             let job = &mut scheduler[other];
-            (job.attempt, job.spoiled) = (result.lend(&mut view.cache, Reader::Job(other)), false);
-            if job.wait != Wait::Wave {
+            job.adopt_attempt(result.lend(&mut view.cache, Reader::Job(other)));
+            if *job.wait() != Wait::Wave {
                 scheduler.wake(other, false);
             }
         }

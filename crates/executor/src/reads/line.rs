@@ -69,7 +69,7 @@ impl Reads {
         let due: Vec<_> = self.early.extract_if(.., |query| query.min_seq <= view.seq()).collect();
         for query in due {
             let favoured = self.line.favoured.and_then(|id| scheduler.get(id));
-            let is_free = favoured.is_none_or(|job| job.losses.count < LOSSES_OF_A_WHOLE_CALL);
+            let is_free = favoured.is_none_or(|job| job.losses().count < LOSSES_OF_A_WHOLE_CALL);
             let starved = self.line.starved.take_if(|it| is_free && it.is_repeated_by(&query));
             let losses = starved
                 .as_ref()
@@ -85,14 +85,14 @@ impl Reads {
     /// With a single loss it has only waited for one load, which no turn would make quicker.
     fn remember_if_starved(&mut self, scheduler: &Scheduler, id: JobId, now: Millis) {
         let (job, line) = (&scheduler[id], &mut self.line);
-        if let Task::Answer(query) = &job.task
+        if let Task::Answer(query) = job.task()
             && let Selection::Query(call) = &query.selection
-            && job.has_waited
-            && job.losses.count > 1
+            && job.has_waited()
+            && job.losses().count > 1
             && line.starved.is_none()
             && line.favoured != Some(id)
         {
-            let (call, to_clients) = ((**call).clone(), job.losses.to_clients);
+            let (call, to_clients) = ((**call).clone(), job.losses().to_clients);
             line.starved = Some(Box::new(Starved { call, to_clients, until: now + REPEAT_WITHIN }));
         }
     }
@@ -122,7 +122,7 @@ impl Reads {
         let deadline = query.deadline;
         let id = scheduler.spawn(Task::Answer(query), losses, false);
         self.line.deadlines.insert((deadline, id));
-        self.equal_calls.add(id, &scheduler[id].task);
+        self.equal_calls.add(id, scheduler[id].task());
         watches.take_over_result(view, scheduler, id);
     }
 
@@ -132,7 +132,7 @@ impl Reads {
         if line.leader.is_none_or(|leader| !scheduler.is_preempted(leader)) {
             let earliest = (now + 2 * Millis::from(limits::RUN_CPU_MS), JobId(0));
             let mut in_time = line.deadlines.range(earliest..).map(|(_, id)| *id);
-            let may_lead = |job: &Job| job.slices > 0 && job.rerun_due().is_none();
+            let may_lead = |job: &Job| job.slices() > 0 && job.rerun_due().is_none();
             line.leader = in_time.find(|id| may_lead(&scheduler[*id]) && scheduler.is_preempted(*id));
         }
         if line.leader == Some(id) {
@@ -171,23 +171,23 @@ impl Answerer<'_> {
             return true;
         }
         let mut oldest = self.reads.line.deadlines.iter().take(OLDEST).map(|(_, id)| *id);
-        let blocked = oldest.find(|id| matches!(self.scheduler[*id].wait, Wait::Job(_) | Wait::Loads { .. }));
+        let blocked =
+            oldest.find(|id| matches!(*self.scheduler[*id].wait(), Wait::Job(_) | Wait::Loads { .. }));
         blocked.map(|id| self.drop_query(cx, id, too_many())).is_some()
     }
 
     pub fn drop_abandoned_queries(&mut self, cx: &mut Context) {
         self.reads.line.starved.take_if(|it| it.until <= cx.now);
         while let Some(&(_, id)) = self.reads.line.deadlines.first().filter(|(at, _)| *at <= cx.now) {
-            let Job { task: Task::Answer(query), wait, .. } = &mut self.scheduler[id] else {
-                unreachable!("only a query has a deadline")
-            };
+            let is_ready = *self.scheduler[id].wait() == Wait::Nothing;
+            let query = self.scheduler[id].query_mut().expect("only a query has a deadline");
             let code = match query.watch().map(|watch| watch.began_at + BUSY_PATIENCE) {
-                Some(latest) if *wait == Wait::Nothing && cx.now < latest => {
+                Some(latest) if is_ready && cx.now < latest => {
                     self.reads.line.deadlines.remove(&(std::mem::replace(&mut query.deadline, latest), id));
                     self.reads.line.deadlines.insert((latest, id));
                     continue;
                 }
-                Some(_) if *wait == Wait::Nothing => ErrorCode::Overloaded,
+                Some(_) if is_ready => ErrorCode::Overloaded,
                 Some(_) => ErrorCode::Unavailable,
                 None => {
                     self.reads.remember_if_starved(self.scheduler, id, cx.now);

@@ -28,7 +28,7 @@ use crate::graph::Graph;
 use crate::rare::has_a_blank;
 use crate::scheduler::Scheduler;
 use crate::scheduler::host::{Lacks, RunHost};
-use crate::scheduler::job::{Losses, Task, Wait};
+use crate::scheduler::job::{Losses, Task};
 use crate::scheduler::query::docs_of;
 use crate::scheduler::query::{Asker, Query, Watch};
 use crate::size::{MIB, Size};
@@ -89,7 +89,7 @@ impl Reads {
     }
 
     fn park_query(&mut self, scheduler: &mut Scheduler, id: JobId) {
-        scheduler[id].wait = Wait::Wave;
+        scheduler[id].wait_for_wave();
         self.parked.push(id);
         scheduler.lift_shield(id);
     }
@@ -117,8 +117,8 @@ impl Reads {
     /// What the oldest parked query has read. Were these values left to take their chances, a query that needs
     /// more of them than a wave carries would wait for as long as they keep changing.
     pub fn awaited_values(&self, scheduler: &Scheduler) -> HashSet<CellIx> {
-        let oldest = self.parked.iter().filter(|&&id| !scheduler[id].spoiled).min();
-        let reads = oldest.into_iter().flat_map(|id| &scheduler[*id].attempt.reads);
+        let oldest = self.parked.iter().filter(|&&id| !scheduler[id].spoiled()).min();
+        let reads = oldest.into_iter().flat_map(|id| &scheduler[*id].attempt().reads);
         reads.filter_map(Edge::cell).collect()
     }
 
@@ -148,11 +148,14 @@ impl Reads {
     fn take_query(&mut self, view: &mut View, scheduler: &mut Scheduler, id: JobId) -> (Box<Query>, Losses) {
         scheduler.leave_reruns(id);
         let job = scheduler.remove_job(view, id);
-        let Task::Answer(query) = job.task else { unreachable!("the job is a query's") };
+        let losses = job.losses();
+        let (Task::Answer(query), _, waiters) = job.into_remains() else {
+            unreachable!("the job is a query's")
+        };
         self.line.forget(id, &query);
         self.equal_calls.forget(id, &query);
-        scheduler.wake_all(job.waiters);
-        (query, job.losses)
+        scheduler.wake_all(waiters);
+        (query, losses)
     }
 }
 
@@ -167,7 +170,7 @@ impl Answerer<'_> {
 
     pub fn finish_query(&mut self, cx: &mut Context, id: JobId, outcome: DerivedValue) -> Result<(), Lacks> {
         self.scheduler[id].watch_mut().into_iter().for_each(|watch| watch.has_run = true);
-        let is_call = matches!(&self.scheduler[id].task, Task::Answer(query) if matches!(query.selection, Selection::Query(_)));
+        let is_call = matches!(self.scheduler[id].task(), Task::Answer(query) if matches!(query.selection, Selection::Query(_)));
         match outcome {
             // What sent it to that load may no longer be so.
             Err(error)
@@ -186,7 +189,7 @@ impl Answerer<'_> {
                 self.fail_query(cx, id, &error);
             }
             outcome => {
-                self.scheduler[id].attempt.outcome = Some(outcome);
+                self.scheduler[id].attempt_mut().outcome = Some(outcome);
                 self.reads.share_run(self.view, self.scheduler, id);
                 return self.step_query(cx, id);
             }
@@ -205,14 +208,14 @@ impl Answerer<'_> {
         if self.journal.is_empty() && !has_uncommitted(&docs) && self.removals_seen(id).next().is_none() {
             let (kept, has_read_user) = (
                 self.watches.keep_result(self.view, self.scheduler, cx, id),
-                self.scheduler[id].attempt.has_read_user,
+                self.scheduler[id].attempt().has_read_user,
             );
             let (query, _) = self.reads.take_query(self.view, self.scheduler, id);
             self.answer(cx, &query, kept.map(|()| docs), has_read_user);
         } else {
             self.reads.park_query(self.scheduler, id);
             // Were it spoiled, it would miss the next wave too.
-            if self.scheduler[id].is_long && self.scheduler[id].rerun_due().is_none() {
+            if self.scheduler[id].is_long() && self.scheduler[id].rerun_due().is_none() {
                 self.scheduler.shield_until_cut(id, cx.now);
             }
         }
@@ -224,8 +227,8 @@ impl Answerer<'_> {
     fn removals_seen(&self, id: JobId) -> impl Iterator<Item = &DocId> {
         let (job, removed) = (&self.scheduler[id], &self.graph.removed());
         let is_read =
-            matches!(&job.task, Task::Answer(query) if !matches!(query.selection, Selection::Query(_)));
-        let reads = if is_read && !removed.is_empty() { &job.attempt.reads[..] } else { &[] };
+            matches!(job.task(), Task::Answer(query) if !matches!(query.selection, Selection::Query(_)));
+        let reads = if is_read && !removed.is_empty() { &job.attempt().reads[..] } else { &[] };
         reads.iter().flat_map(|edge| {
             let (cell, range) = match edge {
                 Edge::Cell(ix) => (removed.get(&self.view.cache[*ix].id), None),
@@ -240,9 +243,9 @@ impl Answerer<'_> {
 
     /// `None` if the job has failed.
     fn evaluate_query(&mut self, cx: &mut Context, id: JobId) -> Result<Option<Docs>, Lacks> {
-        let Task::Answer(query) = &self.scheduler[id].task else { unreachable!("the job is a query's") };
+        let Task::Answer(query) = self.scheduler[id].task() else { unreachable!("the job is a query's") };
         let selection = query.selection.clone();
-        let (seq, outcome) = (self.view.seq(), self.scheduler[id].attempt.outcome.clone());
+        let (seq, outcome) = (self.view.seq(), self.scheduler[id].attempt().outcome.clone());
         let mut host = self.host(id);
         let found = match selection {
             Selection::Ids(ids) => {
@@ -310,7 +313,7 @@ impl Answerer<'_> {
                 self.refuse(cx, &query, error);
                 continue;
             }
-            let attempt = &mut self.scheduler[id].attempt;
+            let attempt = self.scheduler[id].attempt_mut();
             let (footprint, has_read_user) =
                 (attempt.take_footprint(&mut self.view.cache), attempt.has_read_user);
             let (query, losses) = self.reads.take_query(self.view, self.scheduler, id);
@@ -354,7 +357,7 @@ impl Answerer<'_> {
     /// Sends the askers back to the store, which knows the next holder.
     pub fn refuse_queries(&mut self, cx: &mut Context) {
         self.watches.end_subscriptions_lapsed_by(cx, Millis::MAX);
-        let started = self.scheduler.jobs().filter_map(|job| match &job.task {
+        let started = self.scheduler.jobs().filter_map(|job| match job.task() {
             Task::Answer(query) => Some(&**query),
             _ => None,
         });

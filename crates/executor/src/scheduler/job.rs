@@ -62,79 +62,80 @@ pub struct Losses {
     pub to_clients: bool,
 }
 
+/// Other parts see it through `access`.
 pub struct Job {
-    pub task: Task,
-    pub seeding: Option<tidewell_model::run::Seeding>,
-    pub party: Party,
-    pub wait: Wait,
+    pub(super) task: Task,
+    pub(super) seeding: Option<tidewell_model::run::Seeding>,
+    pub(super) party: Party,
+    pub(super) wait: Wait,
     /// Rises with each wake-up, so that claims on an earlier one lapse.
-    pub ticket: u32,
-    pub waiters: Vec<Waiter>,
+    pub(super) ticket: u32,
+    pub(super) waiters: Vec<Waiter>,
     /// An event or a query depends on it.
-    pub demanded: bool,
+    pub(super) demanded: bool,
     /// It was started for a derived value that nobody waited for, and has not been set aside.
-    pub is_unasked: bool,
+    pub(super) is_unasked: bool,
     /// The first of those who depend on it, or else itself.
-    pub patron: Patron,
-    pub wanted_by: WantedBy,
-    pub attempt: Attempt,
+    pub(super) patron: Patron,
+    pub(super) wanted_by: WantedBy,
+    pub(super) attempt: Attempt,
     /// The attempt has been thrown away. The job starts again when its wait ends, not before, so a
     /// busy document costs a parked job one rerun for each load and not one for each write.
-    pub spoiled: bool,
-    pub losses: Losses,
-    pub shield: Option<Millis>,
+    pub(super) spoiled: bool,
+    pub(super) losses: Losses,
+    pub(super) shield: Option<Millis>,
     /// When it last got one for its losses.
-    pub shielded_since: Option<Millis>,
+    pub(super) shielded_since: Option<Millis>,
     /// Where it stood when it last got that.
-    pub progress: Option<(JobId, u32)>,
+    pub(super) progress: Option<(JobId, u32)>,
     /// No load that is answered prolongs its shield beyond this.
-    pub shield_limit: Millis,
+    pub(super) shield_limit: Millis,
     /// When it began, or last ended a rest.
-    pub trying_since: Option<Millis>,
+    pub(super) trying_since: Option<Millis>,
     /// The longest that a load has held it up, of those that have ended.
-    pub slowest_load: Millis,
-    pub paused: Option<RunKey>,
-    pub slices: u64,
+    pub(super) slowest_load: Millis,
+    pub(super) paused: Option<RunKey>,
+    pub(super) slices: u64,
     /// That of its run, once that has ended, if the runner can tell.
-    pub run_cpu: Duration,
+    pub(super) run_cpu: Duration,
     /// That of its run up to the last pause, unless the run has ended since.
-    pub unfinished_cpu: Option<Duration>,
+    pub(super) unfinished_cpu: Option<Duration>,
     /// It, or one that it has waited for, has taken more than one slice or batch.
-    pub is_long: bool,
+    pub(super) is_long: bool,
     /// What must be up to date, in this order, before the run goes on.
-    pub needs: VecDeque<Edge>,
+    pub(super) needs: VecDeque<Edge>,
     /// `needs` is a suspect node's inputs, and it need not run if none has changed.
-    pub verifying: bool,
-    pub on_stale: OnStale,
-    pub code: Option<Arc<Code>>,
+    pub(super) verifying: bool,
+    pub(super) on_stale: OnStale,
+    pub(super) code: Option<Arc<Code>>,
     /// The documents that its run is making an index's entries for.
-    pub to_index: Vec<(DocId, Json)>,
+    pub(super) to_index: Vec<(DocId, Json)>,
     /// Its index is being built.
-    pub is_scanning: bool,
+    pub(super) is_scanning: bool,
     /// What its attempts have loaded stays, so that each gets further than the last.
-    pub held_cells: Rare<BTreeSet<CellIx>>,
-    pub held_spans: Rare<HeldSpans>,
-    pub holding: Holding,
-    pub has_waited: bool,
+    pub(super) held_cells: Rare<BTreeSet<CellIx>>,
+    pub(super) held_spans: Rare<HeldSpans>,
+    pub(super) holding: Holding,
+    pub(super) has_waited: bool,
     /// How many more of its misses may be loaded within its runs.
-    pub quick_loads: u16,
+    pub(super) quick_loads: u16,
     /// How many have been.
-    pub quick_misses: u16,
+    pub(super) quick_misses: u16,
     /// It is sent away at most once.
-    pub was_scouted: bool,
-    pub scouted_run: Option<Box<ScoutedRun>>,
+    pub(super) was_scouted: bool,
+    pub(super) scouted_run: Option<Box<ScoutedRun>>,
     /// How often it has waited for a single document, and for which last.
-    pub lone_misses: u32,
-    pub last_miss: Option<DocId>,
+    pub(super) lone_misses: u32,
+    pub(super) last_miss: Option<DocId>,
     /// Its result was dropped, as too many others were waiting for waves.
-    pub has_large_value: bool,
+    pub(super) has_large_value: bool,
     /// Loads that it makes at most once: its own stored value, and a fresh count of the outbox.
-    pub tried_old_value: bool,
-    pub counted_outbox: bool,
+    pub(super) tried_old_value: bool,
+    pub(super) counted_outbox: bool,
     /// Its last run was put off, since a disk is nearly full.
-    pub lacks_disk: bool,
+    pub(super) lacks_disk: bool,
     /// An index that may not grow has found no deletion up to this document.
-    pub kept_through: Option<DocId>,
+    pub(super) kept_through: Option<DocId>,
 }
 
 has_a_blank!(BTreeSet<CellIx>);
@@ -256,9 +257,12 @@ impl Job {
         query.watch().filter(|watch| !watch.is_favoured).map(|watch| watch.began_at)
     }
 
+    pub fn query_mut(&mut self) -> Option<&mut Query> {
+        if let Task::Answer(query) = &mut self.task { Some(query) } else { None }
+    }
+
     pub fn watch_mut(&mut self) -> Option<&mut Watch> {
-        let Task::Answer(query) = &mut self.task else { return None };
-        if let Asker::Topic(watch) = &mut query.asker { Some(watch) } else { None }
+        if let Asker::Topic(watch) = &mut self.query_mut()?.asker { Some(watch) } else { None }
     }
 
     pub fn has_new_seed(&self) -> bool {

@@ -5,6 +5,7 @@
 //! and `lead` says whose readers go first. `resting` and `spare` put work off, `shields` protects it, and `holdings` bounds what it keeps in memory.
 //! `scouting` sends cold handlers to other threads.
 
+mod access;
 pub mod attempt;
 mod holdings;
 pub mod host;

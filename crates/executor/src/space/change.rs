@@ -88,7 +88,7 @@ impl Space {
             return;
         }
         // Any run may have read it, or made it for itself. Those in flight follow when their wave is refused.
-        for job in self.scheduler.jobs_where(|job| job.attempt.overlay.is_some()) {
+        for job in self.scheduler.jobs_where(|job| job.attempt().overlay.is_some()) {
             self.scheduler.lose(&mut self.view, job, Cause::Client);
         }
         self.reads.withdraw_queries(&mut self.view, &mut self.scheduler, &mut self.watches, None);

@@ -63,7 +63,7 @@ impl Space {
             return true;
         }
         let mut held = SpanSet::default();
-        let spans = self.scheduler.jobs().flat_map(|job| job.held_spans.iter());
+        let spans = self.scheduler.jobs().flat_map(|job| job.held_spans().iter());
         let count = spans.fold(0u64, |count, span| {
             held.insert(span.clone());
             count + 1
@@ -98,7 +98,7 @@ impl Space {
         }
         self.gate.close(cx);
         let mut runs = Vec::from_iter(self.take_dropped_runs());
-        runs.extend(self.scheduler.jobs().filter_map(|job| job.paused));
+        runs.extend(self.scheduler.jobs().filter_map(|job| job.paused()));
         cx.litter.extend(self.view.cache.into_litter());
         runs
     }

@@ -175,7 +175,10 @@ impl Space {
             (Want::Code(_), Loaded::Code(code)) => {
                 code.iter().for_each(|code| cx.codes.insert(code.clone()));
                 for waiter in self.view.loader.finish(&want) {
-                    self.scheduler.get_mut(waiter.job).into_iter().for_each(|job| job.code = code.clone());
+                    self.scheduler
+                        .get_mut(waiter.job)
+                        .into_iter()
+                        .for_each(|job| job.on_code_loaded(code.clone()));
                     self.scheduler.on_load_settled(cx.now, waiter, 0);
                 }
             }

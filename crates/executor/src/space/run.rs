@@ -62,7 +62,7 @@ impl Space {
             {
                 return Progress::Little;
             }
-            self.scheduler[id].spoiled = false;
+            self.scheduler[id].begin_attempt();
             self.begin_attempt(cx, id);
         }
         if self.scheduler.doubts_stale_values(&mut self.view, id)
@@ -76,13 +76,13 @@ impl Space {
             self.on_exceeded(cx, id, error);
             return Progress::Little;
         }
-        if let Some(paused) = self.scheduler[id].paused.take().and_then(|key| engine.take(key)) {
+        if let Some(paused) = self.scheduler[id].take_paused().and_then(|key| engine.take(key)) {
             let mut host = self.host(owner);
             let step = engine.runner.resume(paused, &mut host);
             let lacks = host.lacks;
             return self.after_run(cx, engine, id, step, lacks);
         }
-        let (program, target) = match &self.scheduler[id].task {
+        let (program, target) = match self.scheduler[id].task() {
             Task::Handle(event) => (event.program.clone(), Callee::Handler(event.clone())),
             &(Task::Derive(cell) | Task::Private { cell, .. }) if self.view.cache[cell].is_index() => {
                 let Some(ids) = self.step_index_job(cx, &engine.runner, id, cell) else {
@@ -96,7 +96,7 @@ impl Space {
                 (program, Callee::Derived(name))
             }
             Task::Answer(query) => match &query.selection {
-                Selection::Query(call) if self.scheduler[id].attempt.outcome.is_none() => {
+                Selection::Query(call) if self.scheduler[id].attempt().outcome.is_none() => {
                     (call.program.clone(), Callee::Query(call.clone()))
                 }
                 _ => {
@@ -111,23 +111,20 @@ impl Space {
     }
 
     fn begin_attempt(&mut self, cx: &Context, id: JobId) {
-        if self.scheduler[id].losses.are_too_many() {
+        if self.scheduler[id].losses().are_too_many() {
             self.contention.shield_if_starved(&self.view, &mut self.scheduler, id, cx.now);
         }
         let job = &mut self.scheduler[id];
-        let Task::Derive(cell) = job.task else { return };
+        let Task::Derive(cell) = *job.task() else { return };
         let node = self.view.cache[cell].node.as_ref().expect("a node's job ends with it");
-        job.verifying = node.status == Status::Suspect;
-        if job.verifying {
-            job.needs = node.inputs.iter().cloned().collect();
-        }
-        job.attempt.programs.push(node.program.clone());
+        job.verify((node.status == Status::Suspect).then(|| node.inputs.iter().cloned().collect()));
+        job.attempt_mut().programs.push(node.program.clone());
     }
 
     /// Ends a private evaluation whose value has since been found for everyone. To go on would be wrong
     /// in a cycle, where it would read the other members' errors as if it were not one of them.
     fn ends_as_needless(&mut self, id: JobId) -> bool {
-        let Task::Private { owner, cell } = self.scheduler[id].task else { return false };
+        let Task::Private { owner, cell } = *self.scheduler[id].task() else { return false };
         let is_shared = self.host(owner).try_record(&Edge::Cell(cell));
         if is_shared {
             mark!("a private evaluation becomes needless");
@@ -140,18 +137,19 @@ impl Space {
     fn meet_needs(&mut self, cx: &mut Context, id: JobId) -> bool {
         let job = &self.scheduler[id];
         let owner = job.owner(id);
-        let verified = if let Task::Derive(cell) = job.task { job.verifying.then_some(cell) } else { None };
+        let verified =
+            if let Task::Derive(cell) = *job.task() { job.verifying().then_some(cell) } else { None };
         if verified.is_some_and(|cell| self.view.status_of(cell) == Status::Dirty) {
             self.scheduler.spoil(&mut self.view, id);
             self.scheduler.line_up_first(id);
             return false;
         }
-        if !job.needs.is_empty() {
-            let mut needs = std::mem::take(&mut self.scheduler[id].needs);
+        if !job.needs().is_empty() {
+            let mut needs = self.scheduler[id].take_needs();
             let mut host = self.host(owner);
             while needs.pop_front_if(|edge| host.try_record(edge)).is_some() {}
             if !needs.is_empty() {
-                self.scheduler[id].needs = needs;
+                self.scheduler[id].set_needs(needs);
                 self.wait_for_first_need(cx, id);
                 return false;
             }
@@ -171,7 +169,7 @@ impl Space {
         target: Callee,
     ) -> Progress {
         let owner = self.scheduler[id].owner(id);
-        let attempt = &mut self.scheduler[owner].attempt;
+        let attempt = self.scheduler[owner].attempt_mut();
         if attempt.programs.last() != Some(&name) {
             attempt.programs.push(name.clone());
         }
@@ -187,7 +185,7 @@ impl Space {
         };
         let Program { config, bounds, .. } = &*program;
         if let Some(cpu_ms) = bounds.cpu_ms.filter(|_| owner == id) {
-            self.scheduler[id].attempt.cpu_ms = cpu_ms;
+            self.scheduler[id].attempt_mut().cpu_ms = cpu_ms;
         }
         let Some(code) = self.scheduler.prepare(&mut self.view, cx, &engine.runner, id, program.code) else {
             return Progress::Little;
@@ -200,18 +198,18 @@ impl Space {
         };
         let space = self.view.lease.name.clone();
         let spec = RunSpec { space: &space, program: &name, config, bounds, code: &code, entry };
-        if let Some(scouted) = self.scheduler[id].scouted_run.take() {
+        if let Some(scouted) = self.scheduler[id].take_scouted_run() {
             if let Some((output, cpu)) = scouted.replay(spec, &mut self.host(id)) {
                 mark!("a scout's run stands");
                 cx.stats.runs += 1;
-                self.scheduler[id].run_cpu = cpu;
+                self.scheduler[id].on_run_ended(cpu);
                 self.finish(cx, id, output);
                 return Progress::Ran;
             }
             mark!("a scout's run is out of date");
         }
         let stand_in = self.scheduler.stands_in_for(id);
-        if let Some(other) = stand_in.filter(|_| self.scheduler[id].slices > 0) {
+        if let Some(other) = stand_in.filter(|_| self.scheduler[id].slices() > 0) {
             self.scheduler.line_up_as_long(id);
             return self.resume(cx, engine, other);
         }
@@ -223,11 +221,12 @@ impl Space {
                     .next_for_place()
                     .is_some_and(|next| self.scheduler[next].owner(next) < owner);
         let has_place =
-            !is_behind && engine.take_place(self.view.lease.id, self.scheduler[id].slices > 0, cx.now);
-        if !has_place && self.scheduler[id].slices > 0 {
+            !is_behind && engine.take_place(self.view.lease.id, self.scheduler[id].slices() > 0, cx.now);
+        if !has_place && self.scheduler[id].slices() > 0 {
             mark!("there is no room to start a run");
-            self.scheduler[id].slices +=
-                u64::from(self.scheduler[id].is_writer() && !self.scheduler.runs_long(id));
+            if self.scheduler[id].is_writer() && !self.scheduler.runs_long(id) {
+                self.scheduler[id].count_slice();
+            }
             self.scheduler.notice_long_run(&mut self.view, id);
             self.scheduler.line_up_first(id);
             // Only the end of a preempted run frees a place now, and it may be one of this space's.
@@ -256,7 +255,7 @@ impl Space {
             Step::Finished(_) => return self.after_run(cx, engine, id, step, lacks),
             Step::Blocked(_) => self.on_blocked(cx, id, lacks),
             Step::Preempted(_) => {
-                self.scheduler[id].slices += 1;
+                self.scheduler[id].count_slice();
                 self.scheduler.line_up_first(id);
             }
         }
@@ -315,19 +314,20 @@ impl Space {
         step: Step<R::Paused>,
         lacks: Lacks,
     ) -> Progress {
-        self.scheduler[id].unfinished_cpu =
-            (!matches!(step, Step::Finished(_))).then(|| engine.runner.last_run_cpu());
+        if !matches!(step, Step::Finished(_)) {
+            self.scheduler[id].on_run_stopped(engine.runner.last_run_cpu());
+        }
         match step {
             Step::Finished(output) => {
-                let is_handler = matches!(self.scheduler[id].task, Task::Handle(_));
+                let is_handler = matches!(*self.scheduler[id].task(), Task::Handle(_));
                 *(if is_handler { &mut cx.stats.runs } else { &mut cx.stats.recomputes }) += 1;
-                if let Task::Private { owner, .. } = self.scheduler[id].task {
-                    let overlay = self.scheduler[owner].attempt.overlay.get_or_insert_default();
+                if let Task::Private { owner, .. } = *self.scheduler[id].task() {
+                    let overlay = self.scheduler[owner].attempt_mut().overlay.get_or_insert_default();
                     overlay.runs += 1;
                     overlay.cpu += engine.runner.last_run_cpu().max(LEAST_PRIVATE_CPU);
                     self.scheduler.notice_long_run(&mut self.view, id);
                 }
-                self.scheduler[id].run_cpu = engine.runner.last_run_cpu();
+                self.scheduler[id].on_run_ended(engine.runner.last_run_cpu());
                 self.count_cpu_of(cx, id);
                 self.finish(cx, id, output);
             }
@@ -338,11 +338,11 @@ impl Space {
             }
             // It starts anew, with its event's right time.
             Step::Blocked(paused) => {
-                let attempt = &self.scheduler[self.scheduler[id].owner(id)].attempt;
+                let attempt = self.scheduler[self.scheduler[id].owner(id)].attempt();
                 let reads = attempt.reads.len() as u64 + attempt.overlay.as_ref().map_or(0, |it| it.runs);
                 let job = &mut self.scheduler[id];
-                let work_done = reads + job.slices * SLICE_WORTH;
-                job.paused = engine.keep_blocked(paused, work_done);
+                let work_done = reads + job.slices() * SLICE_WORTH;
+                job.keep_paused(engine.keep_blocked(paused, work_done));
                 self.on_blocked(cx, id, lacks);
             }
         }

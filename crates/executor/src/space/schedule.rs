@@ -192,7 +192,7 @@ impl Space {
     /// Clients may never let the line of readers run empty. So values go ahead of long runs, and one in each closing of any.
     fn derive_ahead_of_readers(&mut self, closing_begins: bool) {
         let long_runs = self.scheduler.undemanded_long_runs();
-        let is_long = |id| self.scheduler.get(id).is_some_and(|job| job.is_long);
+        let is_long = |id| self.scheduler.get(id).is_some_and(|job| job.is_long());
         let is_free = self.scheduler.next_reader().is_none_or(is_long);
         let has_started = is_free && long_runs < LONG_RUNS && self.derive_one(false);
         if !has_started && long_runs == 0 && (is_free || closing_begins) {
@@ -221,14 +221,14 @@ impl Space {
         };
         is_over
             && self.scheduler.next_read().is_none_or(|id| {
-                Some(id) > self.scheduler.pace.closes_after() || self.scheduler[id].slices > 0
+                Some(id) > self.scheduler.pace.closes_after() || self.scheduler[id].slices() > 0
             })
     }
 
     fn holds_writers_for_confined_work(&self) -> bool {
         let next = self.scheduler.next_reader().and_then(|id| self.scheduler.get(id));
         (self.contention.holds_turn() || self.graph.followers().has_a_value_to_catch)
-            && next.is_some_and(|job| job.wanted_by == WantedBy::ConfinedOnly)
+            && next.is_some_and(|job| job.wanted_by() == WantedBy::ConfinedOnly)
     }
 
     /// A look takes a step for each followed value, so there is only one for each budget.

@@ -25,7 +25,7 @@ impl Space {
         if let Some(error) = lacks.exceeded {
             return self.on_exceeded(cx, id, *error);
         }
-        self.scheduler[id].needs = lacks.needs.into();
+        self.scheduler[id].set_needs(lacks.needs.into());
         self.scheduler.hold_needs(&mut self.view, id);
         if lacks.loads.is_empty() {
             self.wait_for_first_need(cx, id);
@@ -39,10 +39,10 @@ impl Space {
     /// Waits for the derived value at the front of the job's needs, starting a job for it if none has.
     pub(super) fn wait_for_first_need(&mut self, cx: &mut Context, id: JobId) {
         let job = &self.scheduler[id];
-        let Some(&Edge::Cell(cell)) = job.needs.front() else {
+        let Some(&Edge::Cell(cell)) = job.needs().front() else {
             unreachable!("a blocked run lacks something")
         };
-        let (owner, demanded, patron, ticket) = (job.owner(id), job.demanded, job.patron, job.ticket);
+        let (owner, demanded, patron, waiter) = (job.owner(id), job.demanded(), job.patron(), job.waiter(id));
         let is_private = match self.view.cache[cell].is_index() {
             true => self.host(owner).lacks_own_entries(cell),
             false => self.scheduler.evaluates_privately(&self.view, owner, cell),
@@ -54,12 +54,7 @@ impl Space {
             other
         } else if node.awaits_retry && !demanded {
             let error = EventError::new(EventErrorCode::LoadFailed, "");
-            return self.fail_waiters(
-                cx,
-                vec![Waiter { job: id, ticket }],
-                &error,
-                self.scheduler.last_job(),
-            );
+            return self.fail_waiters(cx, vec![waiter], &error, self.scheduler.last_job());
         } else {
             let open_runs = self.journal.open().len();
             self.deriver().start_deriving(cell, open_runs)
@@ -77,11 +72,10 @@ impl Space {
     /// For a job that is taking its step, and has gone over a limit of its owner's attempt.
     pub(super) fn on_exceeded(&mut self, cx: &mut Context, id: JobId, error: EventError) {
         let owner = self.scheduler[id].owner(id);
-        if self.scheduler[owner].attempt.evaluated_stale {
+        if self.scheduler[owner].attempt().evaluated_stale {
             self.scheduler.start_again_and_wait(&mut self.view, id);
         } else {
-            if let Some(cpu) = self.scheduler[owner].unfinished_cpu.take() {
-                self.scheduler[owner].run_cpu = cpu;
+            if self.scheduler[owner].break_off_run() {
                 self.count_cpu_of(cx, owner);
             }
             self.finish(cx, owner, failed(error));
@@ -99,7 +93,7 @@ impl Space {
         self.scheduler.note_end_of_load(cx.now, waiter);
         let Some(job) = self.scheduler.claim(waiter) else { return };
         // A derived value can do without its own old value.
-        if matches!((&job.task, want), (Task::Derive(cell), Want::Doc(ix)) if cell == ix) {
+        if matches!((job.task(), want), (Task::Derive(cell), Want::Doc(ix)) if cell == ix) {
             self.scheduler.on_load_settled(cx.now, waiter, 0);
         } else {
             self.fail_waiters(cx, vec![waiter], error, last_job);
@@ -108,7 +102,9 @@ impl Space {
 
     /// Ends the job of a derived value or index, and fails all that wait for it.
     pub(super) fn fail_for_room(&mut self, cx: &mut Context, id: JobId) {
-        let Task::Derive(ix) = self.scheduler[id].task else { unreachable!("no other job stores a value") };
+        let Task::Derive(ix) = *self.scheduler[id].task() else {
+            unreachable!("no other job stores a value")
+        };
         let (program, name) = self.view.names_of(ix);
         let kind = if self.view.cache[ix].is_index() { "index" } else { "derived value" };
         let confined = if self.graph.lack(cx.now) == Some(Lack::Share) {
@@ -121,7 +117,7 @@ impl Space {
     }
 
     fn fail_job(&mut self, cx: &mut Context, job: JobId, error: &EventError) {
-        let waiter = Waiter { job, ticket: self.scheduler[job].ticket };
+        let waiter = self.scheduler[job].waiter(job);
         self.fail_waiters(cx, vec![waiter], error, self.scheduler.last_job());
     }
 
@@ -137,26 +133,26 @@ impl Space {
         while let Some(waiter) = waiters.pop() {
             let Some(job) = self.scheduler.claim(waiter) else { continue };
             let (id, owner) = (waiter.job, job.owner(waiter.job));
-            let waits_for_stale = self.scheduler[owner].on_stale == OnStale::Wait;
+            let waits_for_stale = self.scheduler[owner].on_stale() == OnStale::Wait;
             let job = &mut self.scheduler[id];
-            match job.task {
+            match *job.task() {
                 // What sent it to this load is no longer so.
-                _ if job.spoiled => self.scheduler.wake(id, false),
+                _ if job.spoiled() => self.scheduler.wake(id, false),
                 Task::Derive(cell) => {
-                    waiters.append(&mut self.scheduler.remove_job(&mut self.view, id).waiters);
+                    waiters.append(&mut self.scheduler.remove_job(&mut self.view, id).take_waiters());
                     mark!("a derived value is stuck on a failed load");
                     self.deriver().mark_stuck(cell, cx.now);
                 }
                 Task::Answer(ref query)
                     if matches!(query.selection, Selection::List { .. })
                         && self.graph.is_for_lack_of_share(error)
-                        && let Some(&Edge::Cell(cell)) = job.needs.front() =>
+                        && let Some(&Edge::Cell(cell)) = job.needs().front() =>
                 {
-                    job.attempt.remember(cell, Err(Box::new(error.clone())));
+                    job.attempt_mut().remember(cell, Err(Box::new(error.clone())));
                     self.scheduler.wake(id, false);
                 }
-                _ if waits_for_stale && matches!(job.wait, Wait::Job(_)) => {
-                    self.scheduler[owner].on_stale = OnStale::EvaluateForGood;
+                _ if waits_for_stale && matches!(*job.wait(), Wait::Job(_)) => {
+                    self.scheduler[owner].evaluate_stale_values_for_good();
                     self.scheduler.wake(id, false);
                 }
                 // The store may have answered before this event or read was even made.
@@ -166,11 +162,11 @@ impl Space {
                 }
                 _ => {
                     // The derived value's reads are lost with its job, so the failure rests on everything.
-                    if matches!(job.wait, Wait::Job(_)) {
+                    if matches!(*job.wait(), Wait::Job(_)) {
                         mark!("a load failure reaches a run through a derived value");
                         let everything =
                             ["", "@"].map(|prefix| Edge::Range(Arc::new(IdRange::under(prefix))));
-                        job.attempt.reads.extend(everything);
+                        job.attempt_mut().reads.extend(everything);
                     }
                     self.finish(cx, owner, failed(error.clone()));
                 }
@@ -185,7 +181,7 @@ impl Space {
         });
         let ring: Vec<_> = ring.collect();
         // A wait that rests on an outdated read proves nothing.
-        if let Some(&outdated) = ring.iter().find(|&&member| self.scheduler[member].spoiled) {
+        if let Some(&outdated) = ring.iter().find(|&&member| self.scheduler[member].spoiled()) {
             return self.scheduler.wake(outdated, true);
         }
         if let Some(&large) = ring
@@ -197,20 +193,23 @@ impl Space {
         let mut jobs: Vec<_> =
             ring.into_iter().map(|member| self.scheduler.remove_job(&mut self.view, member)).collect();
         for job in &mut jobs {
-            match job.task {
-                Task::Private { owner, cell } => self.scheduler[owner].attempt.remember(cell, CYCLE.clone()),
+            match *job.task() {
+                Task::Private { owner, cell } => {
+                    self.scheduler[owner].attempt_mut().remember(cell, CYCLE.clone())
+                }
                 Task::Derive(cell) => {
-                    let inputs = Vec::from_iter(job.attempt.reads.drain(..).chain(job.needs.pop_front()));
+                    let awaited = job.needs().front().cloned();
+                    let inputs = Vec::from_iter(job.attempt_mut().reads.drain(..).chain(awaited));
                     self.deriver().set_derived(cell, CYCLE.clone(), &inputs, Vec::new());
                 }
                 Task::Handle(_) | Task::Answer(_) => unreachable!("no derived value waits for these"),
             }
         }
-        for job in jobs {
-            if let Task::Derive(cell) = job.task {
+        for mut job in jobs {
+            if let Task::Derive(cell) = *job.task() {
                 self.deriver().mark_clean(cell);
             }
-            self.scheduler.wake_all(job.waiters);
+            self.scheduler.wake_all(job.take_waiters());
         }
     }
 }

@@ -219,7 +219,7 @@ impl Watches {
         let last = job.watch_mut().and_then(|watch| self.standing.take(cache, watch.topic));
         if let Some(last) = last.filter(|last| last.outcome.is_some() && job.rerun_due().is_some()) {
             mark!("a topic's last result still stands");
-            (job.attempt, job.spoiled) = (last.lend(cache, Reader::Job(id)), false);
+            job.adopt_attempt(last.lend(cache, Reader::Job(id)));
         }
     }
 
@@ -232,7 +232,7 @@ impl Watches {
         id: JobId,
     ) -> Result<(), ApiError> {
         let Some(&mut Watch { topic, .. }) = scheduler[id].watch_mut() else { return Ok(()) };
-        self.keep(view, cx, topic, LastResult::of(&scheduler[id].attempt, &view.cache))
+        self.keep(view, cx, topic, LastResult::of(scheduler[id].attempt(), &view.cache))
     }
 
     pub fn keep(

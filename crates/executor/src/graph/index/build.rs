@@ -335,7 +335,8 @@ impl Deriver<'_> {
     }
 
     pub(super) fn wake_build(&mut self, index: CellIx) {
-        if let Some(job) = self.view.node(index).job.filter(|job| self.scheduler[*job].wait == Wait::Wave) {
+        if let Some(job) = self.view.node(index).job.filter(|job| *self.scheduler[*job].wait() == Wait::Wave)
+        {
             self.scheduler.wake(job, false);
         }
     }

@@ -22,7 +22,6 @@ use crate::loader::Waiter;
 use crate::scheduler::Scheduler;
 use crate::scheduler::attempt::IndexBatch;
 use crate::scheduler::host::{Lacks, RunHost};
-use crate::scheduler::job::Wait;
 use crate::scheduler::shields::Cause;
 use crate::size::{MIB, Size};
 use crate::view::View;
@@ -87,7 +86,7 @@ impl Graph {
     /// Whether a reader waits for an index that can go on only after a wave, and is not scanning.
     pub fn awaits_stalled_index(&self, scheduler: &Scheduler) -> bool {
         let mut stalled = self.rows.stalled.iter().filter_map(|waiter| scheduler.get(waiter.job));
-        stalled.any(|job| job.demanded && !job.is_scanning)
+        stalled.any(|job| job.demanded() && !job.is_scanning())
     }
 
     pub fn on_rows_sent(&mut self, scheduler: &mut Scheduler) {
@@ -204,12 +203,12 @@ impl Deriver<'_> {
             self.host(owner).unseen_writes(index)
         };
         let most = usize::from(self.view.node(index).batch);
-        let indexing = self.scheduler[owner].attempt.indexing();
+        let indexing = self.scheduler[owner].attempt_mut().indexing();
         let lacking = docs.into_iter().filter(|doc| indexing.entry(index, doc).is_none());
         let lacking: Vec<_> = lacking.filter_map(|(id, value)| Some((id, value?))).take(most).collect();
         if !lacking.is_empty() {
             let ids = lacking.iter().map(|(id, _)| id.clone()).collect();
-            self.scheduler[id].to_index = lacking;
+            self.scheduler[id].begin_indexing(lacking);
             return Ok(ids);
         }
         if owner == id {
@@ -220,25 +219,26 @@ impl Deriver<'_> {
     }
 
     fn batch_for(&mut self, cx: &Context, id: JobId, index: CellIx) -> Result<IndexBatch, Halt> {
-        if let Some(batch) = &self.scheduler[id].attempt.indexing().batch {
+        if let Some(batch) = &self.scheduler[id].attempt_mut().indexing().batch {
             return Ok(batch.clone());
         }
         let range = self.view.cache[index].indexed_range().cloned();
         let (_, name) = self.view.names_of(index);
         let code =
             self.view.program_of_index(index).map(|program| maker_of(program, &name)).unwrap_or_default();
-        let (batch, is_demanded) = (self.view.node(index).batch.into(), self.scheduler[id].demanded);
+        let (batch, is_demanded) = (self.view.node(index).batch.into(), self.scheduler[id].demanded());
         let (rows, goal) =
             (Rows::of(&self.view.cache[index].id), Goal { range, batch, is_demanded, after: None });
-        let was_scanning = self.scheduler[id].is_scanning;
+        let was_scanning = self.scheduler[id].is_scanning();
         let scanned = self.read_for(id, |host| {
             let scanned = scanned_through(host, &rows, &code);
             // Most indexes are not being built, and their two loads can go together.
             scanned.inspect_err(|_| _ = (!was_scanning).then(|| first_to_do(host, &rows, &goal)))
         });
-        self.scheduler[id].is_scanning = self.follow_state(index, code, scanned?);
+        let is_scanning = self.follow_state(index, code, scanned?);
+        self.scheduler[id].note_scanning(is_scanning);
         let may_not_grow = self.graph.may_not_grow(self.view, cx.now, index) && goal.range.is_some();
-        let batch = if !self.scheduler[id].is_scanning {
+        let batch = if !self.scheduler[id].is_scanning() {
             let batch = self.read_for(id, |host| pick_batch(host, &rows, &goal))?;
             if self.deserves_retry(id, index, &batch.docs)? {
                 self.retry_index(id, index);
@@ -256,7 +256,7 @@ impl Deriver<'_> {
             self.stall(id, index);
             return Err(Halt::Settled);
         }
-        self.scheduler[id].attempt.indexing().batch = Some(batch.clone());
+        self.scheduler[id].attempt_mut().indexing().batch = Some(batch.clone());
         Ok(batch)
     }
 
@@ -270,7 +270,7 @@ impl Deriver<'_> {
         goal: Goal,
     ) -> Result<IndexBatch, Halt> {
         let rows = Rows::of(&self.view.cache[index].id);
-        let goal = Goal { after: self.scheduler[id].kept_through.clone(), is_demanded: false, ..goal };
+        let goal = Goal { after: self.scheduler[id].kept_through().clone(), is_demanded: false, ..goal };
         let mut batch = self.read_for(id, |host| pick_batch(host, &rows, &goal))?;
         let last = batch.docs.last().map(|(id, _)| id.clone());
         let written = Vec::from_iter(batch.docs.extract_if(.., |(_, value)| value.is_some()));
@@ -286,7 +286,7 @@ impl Deriver<'_> {
             return Err(Halt::Settled);
         }
         if !batch.is_last {
-            self.scheduler[id].kept_through = last;
+            self.scheduler[id].keep_through(last);
             self.scheduler.start_afresh(self.view, id, false);
             self.scheduler.line_up_as_long(id);
         }
@@ -324,21 +324,20 @@ impl Deriver<'_> {
 
     pub fn await_wave(&mut self, id: JobId) {
         let job = &mut self.scheduler[id];
-        job.wait = Wait::Wave;
-        let waiter = Waiter { job: id, ticket: job.ticket };
-        self.graph.rows.stalled.push(waiter);
+        job.wait_for_wave();
+        self.graph.rows.stalled.push(job.waiter(id));
         self.scheduler.lift_shield(id);
     }
 
     /// Takes the result of a run of an index's functions. One that has failed is split, down to its culprit.
     pub fn on_entries(&mut self, id: JobId, index: CellIx, outcome: DerivedValue) {
-        let docs = std::mem::take(&mut self.scheduler[id].to_index);
+        let docs = self.scheduler[id].end_indexing();
         let (owner, batch) = (self.scheduler[id].owner(id), self.view.node(index).batch);
         if let Some(entries) = entries_in(outcome, docs.len()) {
             let fitting = BATCH_BYTES * docs.len() / docs.size().max(1);
             self.view.node(index).batch = fitting.clamp(1, MOST_BATCH.min(2 * batch).into()) as u16;
             let keys = docs.into_iter().map(|(id, value)| (index, id, value));
-            self.scheduler[owner].attempt.indexing().entries.extend(keys.zip(entries));
+            self.scheduler[owner].attempt_mut().indexing().entries.extend(keys.zip(entries));
         } else {
             mark!("a batch of an index is split");
             self.view.node(index).batch =
@@ -364,7 +363,7 @@ impl Deriver<'_> {
         if replaced.is_err() {
             return Halt::Blocked(lacks.into());
         }
-        let mut changed = std::mem::take(&mut self.scheduler[id].attempt.indexing().rows);
+        let mut changed = std::mem::take(&mut self.scheduler[id].attempt_mut().indexing().rows);
         // Documents with many keys have far more bytes of rows than of their own.
         let row_bytes: usize = changed.iter().map(|(row, value)| row.size() + value.size()).sum();
         if row_bytes > BATCH_BYTES {
@@ -399,7 +398,8 @@ impl Deriver<'_> {
             self.view.node(index).backlog = 0;
         }
         let has_caught_up = batch.is_last && self.graph.lagging.indexes.remove(&index);
-        let patron = (has_caught_up && self.scheduler[id].demanded).then(|| self.scheduler[id].patron.job);
+        let patron =
+            (has_caught_up && self.scheduler[id].demanded()).then(|| self.scheduler[id].patron().job);
         if is_gone {
             let id = self.view.cache[index].id.clone();
             self.remove_node(&id);
