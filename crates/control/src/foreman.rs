@@ -47,7 +47,7 @@ pub enum Step {
 
 /// What roll calls and the operator's remedies ask of a store.
 #[derive(Debug)]
-pub enum Errand {
+pub enum Directive {
     Reply(Box<Message>),
     /// For this store's own member.
     Tell(Box<Message>),
@@ -87,20 +87,20 @@ impl Foreman {
         from: NodeId,
         bytes: &[u8],
         holdings: impl FnOnce() -> Vec<Holding>,
-    ) -> Option<Errand> {
+    ) -> Option<Directive> {
         match crate::protocol::decode(from, bytes)? {
             ToForeman::Order(group, order) => {
                 self.orders.insert(group, (order, now + ORDER_LIFETIME));
                 None
             }
-            ToForeman::Survey => Some(Errand::Reply(Box::new(ToMember::Holdings(holdings()).into()))),
-            ToForeman::Absent(stores) => Some(Errand::Absent(stores)),
-            ToForeman::Census(census) => Some(Errand::Census(census)),
+            ToForeman::Survey => Some(Directive::Reply(Box::new(ToMember::Holdings(holdings()).into()))),
+            ToForeman::Absent(stores) => Some(Directive::Absent(stores)),
+            ToForeman::Census(census) => Some(Directive::Census(census)),
             ToForeman::TakeOver(bequest @ Bequest { group, generation, .. }) => {
                 // Since the survey it may have gone on, by itself or through an earlier command's takeover.
                 let has_gone_on =
                     |copy: &Holding| copy.route.shard == group && copy.route.generation > generation;
-                (!holdings().iter().any(has_gone_on)).then_some(Errand::TakeOver(bequest))
+                (!holdings().iter().any(has_gone_on)).then_some(Directive::TakeOver(bequest))
             }
             ToForeman::Resume { boot, without } => {
                 let mut lost = Vec::new();
@@ -110,22 +110,22 @@ impl Foreman {
                     lost.extend(named.map(|store| (store, Ground::of(route.shard, route.range))));
                 }
                 let (stamp, once_saved) = (self.draw_stamp(boot), ToForeman::DoWithout { boot, without });
-                Some(Errand::Tell(Box::new(ToMember::Fence { stamp, lost, once_saved }.into())))
+                Some(Directive::Tell(Box::new(ToMember::Fence { stamp, lost, once_saved }.into())))
             }
-            ToForeman::DoWithout { boot, without } => Some(Errand::Resume { boot, without }),
+            ToForeman::DoWithout { boot, without } => Some(Directive::Resume { boot, without }),
             ToForeman::Fenced(stamp) => {
-                self.unsaved.take_if(|it| it.0 == stamp).map(|it| Errand::Fenced(it.1))
+                self.unsaved.take_if(|it| it.0 == stamp).map(|it| Directive::Fenced(it.1))
             }
-            ToForeman::Superseded(group) => Some(Errand::Superseded(group)),
+            ToForeman::Superseded(group) => Some(Directive::Superseded(group)),
             ToForeman::Inherit { route, lost } => {
                 let lost =
                     lost.into_iter().map(|store| (store, Ground::of(route.shard, route.range))).collect();
                 // An order that is repeated must not fence a store that has started empty since.
                 let stamp = xxh3_64_with_seed(&route.shard.to_le_bytes(), route.generation);
                 let once_saved = ToForeman::BeginAgain(route);
-                Some(Errand::Tell(Box::new(ToMember::Fence { stamp, lost, once_saved }.into())))
+                Some(Directive::Tell(Box::new(ToMember::Fence { stamp, lost, once_saved }.into())))
             }
-            ToForeman::BeginAgain(route) => Some(Errand::BeginAgain(route)),
+            ToForeman::BeginAgain(route) => Some(Directive::BeginAgain(route)),
         }
     }
 

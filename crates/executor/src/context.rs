@@ -35,7 +35,7 @@ const JOBS_WHEN_SHORT_OF_MEMORY: usize = 16;
 #[derive(Debug)]
 pub struct BuildLoad {
     pub index: CellIx,
-    pub claim: Weak<()>,
+    pub token: Weak<()>,
     pub _under_way: Arc<()>,
 }
 

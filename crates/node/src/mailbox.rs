@@ -13,14 +13,14 @@ const MAX_BYTES: usize = 128 << 20;
 /// What an inbox takes however full the others are, so that a stuck thread does not cut off the rest.
 const OWN_BYTES: usize = 2 << 20;
 
-/// The room that a node's inboxes share.
+/// The memory that a node's inboxes share.
 #[derive(Clone)]
-pub(crate) struct Room {
+pub(crate) struct InboxMemory {
     used: Arc<AtomicUsize>,
     size: usize,
 }
 
-impl Room {
+impl InboxMemory {
     /// For a node with this much `--memory`.
     pub fn within(memory: usize) -> Self {
         Self { used: Arc::default(), size: MAX_BYTES.max(memory / 4) }
@@ -54,17 +54,17 @@ struct Contents<T> {
 pub(crate) struct Mailbox<T> {
     contents: Mutex<Contents<T>>,
     filled: Condvar,
-    room: Room,
+    memory: InboxMemory,
 }
 
 impl<T> Default for Mailbox<T> {
     fn default() -> Self {
-        Self::sharing(Room::within(0))
+        Self::sharing(InboxMemory::within(0))
     }
 }
 
 impl<T> Mailbox<T> {
-    pub fn sharing(room: Room) -> Self {
+    pub fn sharing(memory: InboxMemory) -> Self {
         let contents = Contents {
             items: Vec::new(),
             bytes: 0,
@@ -72,7 +72,7 @@ impl<T> Mailbox<T> {
             wakes_for: Urgency::Now,
             came_at: [None; 3],
         };
-        Self { contents: Mutex::new(contents), filled: Condvar::new(), room }
+        Self { contents: Mutex::new(contents), filled: Condvar::new(), memory }
     }
 
     /// For an input that must not be lost, and whose sender is bounded by other means.
@@ -86,7 +86,7 @@ impl<T> Mailbox<T> {
 
     /// Takes the items, which hold about `bytes` beyond their own size, unless it is full.
     pub fn offer(&self, items: impl IntoIterator<Item = T>, bytes: usize, urgency: Urgency) -> bool {
-        let has_room = self.room.used.load(Relaxed) < self.room.size;
+        let has_room = self.memory.used.load(Relaxed) < self.memory.size;
         self.add(items, bytes, urgency, if has_room { MAX_BYTES } else { OWN_BYTES })
     }
 
@@ -96,7 +96,7 @@ impl<T> Mailbox<T> {
             return false;
         }
         contents.bytes += bytes;
-        self.room.used.fetch_add(bytes, Relaxed);
+        self.memory.used.fetch_add(bytes, Relaxed);
         contents.items.extend(items);
         contents.came_at[urgency as usize].get_or_insert_with(Instant::now);
         let wakes = contents.urgency < contents.wakes_for && contents.wakes_for <= urgency;
@@ -129,7 +129,7 @@ impl<T> Mailbox<T> {
             self.filled.wait_while_until(&mut contents, |it| it.urgency < urgency, deadline);
         }
         if contents.bytes > 0 {
-            self.room.used.fetch_sub(contents.bytes, Relaxed);
+            self.memory.used.fetch_sub(contents.bytes, Relaxed);
         }
         (contents.bytes, contents.urgency) = (0, Urgency::Later);
         std::mem::swap(&mut contents.items, batch);
@@ -181,8 +181,8 @@ mod tests {
 
     #[test]
     fn many_mailboxes_together_hold_little_more_than_their_room() {
-        let room = Room::within(1 << 30);
-        let mailboxes = [(); 32].map(|()| Mailbox::sharing(room.clone()));
+        let memory = InboxMemory::within(1 << 30);
+        let mailboxes = [(); 32].map(|()| Mailbox::sharing(memory.clone()));
         let fill =
             |mailbox: &Mailbox<u8>| (0..).take_while(|_| mailbox.offer([1], 1 << 20, Urgency::Now)).count();
         assert_eq!(mailboxes.iter().map(fill).sum::<usize>(), 256 + 30 * 2);

@@ -26,7 +26,7 @@ use crate::clock::Clock;
 use crate::cores::handover::Handover;
 use crate::cores::{leaders, store_host};
 use crate::lanes::inbox::Lanes;
-use crate::mailbox::Room;
+use crate::mailbox::InboxMemory;
 use crate::membership::FENCED;
 use crate::membership::MembershipTask;
 use crate::membership::fenced::stop_if_fenced;
@@ -295,8 +295,8 @@ impl Node {
 
     fn start_duty(&self, stop: &Stop, sandbox: &Sandbox, saved: Option<&Saved>) -> anyhow::Result<Duty> {
         let (role, (for_store, for_executor)) = (self.options.role, self.memory());
-        let inbox_room = Room::within(for_store + for_executor);
-        let lanes = Lanes::new(self.boot, self.clock, self.lane_count(), &inbox_room);
+        let inbox_memory = InboxMemory::within(for_store + for_executor);
+        let lanes = Lanes::new(self.boot, self.clock, self.lane_count(), &inbox_memory);
         let executor = tidewell_executor::Config {
             memory_budget: for_executor / 2,
             watch_memory: tidewell_executor::WatchMemory::new(for_executor / 4),
@@ -341,7 +341,7 @@ impl Node {
                 self.clock,
                 config,
                 disk,
-                (reserve, inbox_room),
+                (reserve, inbox_memory),
                 (&self.options, self.fakes.clone(), sandbox),
             )?);
         }

@@ -56,16 +56,16 @@ pub struct Paused {
     was_forgiven: bool,
     /// What deep calls have added to its stacks.
     stack_bytes: usize,
-    claim: Option<Claim>,
+    hold: Option<MemoryHold>,
 }
 
 /// A paused run's part of its runner's memory.
-struct Claim {
+struct MemoryHold {
     total: Arc<AtomicUsize>,
     bytes: usize,
 }
 
-impl Drop for Claim {
+impl Drop for MemoryHold {
     fn drop(&mut self) {
         self.total.fetch_sub(self.bytes, Relaxed);
     }
@@ -125,18 +125,18 @@ impl SandboxRunner {
                 evaluation_cpu: Duration::ZERO,
                 was_forgiven: false,
                 stack_bytes: 0,
-                claim: None,
+                hold: None,
             },
             host,
         )
     }
 
-    fn claim_for(&self, run: &Paused) -> Claim {
+    fn hold_for(&self, run: &Paused) -> MemoryHold {
         let letters = run.mailbox.lock();
         let own = letters.grown_bytes + letters.held_bytes + run.stack_bytes;
         let bytes = PAUSED_RUN_BYTES + if letters.size == Size::MayGrow { 0 } else { own };
         self.paused_bytes.fetch_add(bytes, Relaxed);
-        Claim { total: self.paused_bytes.clone(), bytes }
+        MemoryHold { total: self.paused_bytes.clone(), bytes }
     }
 }
 
@@ -179,7 +179,7 @@ impl Runner for SandboxRunner {
     fn resume(&mut self, mut run: Paused, host: &mut dyn Host) -> Step<Paused> {
         let began = Instant::now();
         if !self.turns.may_go_on(&run.mailbox, began) {
-            run.claim = Some(self.claim_for(&run));
+            run.hold = Some(self.hold_for(&run));
             return Step::Preempted(run);
         }
         self.meter.begin(began, run.cpu_used, thread_cpu_time);
@@ -221,7 +221,7 @@ impl Runner for SandboxRunner {
             // The guest's own stack grows with it, and so does what the calls hold.
             run.stack_bytes = native + (2 * native).min(abi::STACK_BYTES);
         }
-        run.claim = Some(self.claim_for(&run));
+        run.hold = Some(self.hold_for(&run));
         pause(run)
     }
 }

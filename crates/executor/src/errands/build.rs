@@ -33,7 +33,7 @@ impl Size for Item {
 pub struct Sender {
     pub index: CellIx,
     /// It lives for as long as the build waits for the errand.
-    pub claim: Weak<()>,
+    pub token: Weak<()>,
 }
 
 pub struct BuildErrand {
@@ -72,7 +72,7 @@ impl BuildErrand {
         cpu: &mut Duration,
     ) -> DoneBuildErrand {
         let entries =
-            if self.sender.claim.strong_count() > 0 { self.entries(runner, owner, cpu) } else { None };
+            if self.sender.token.strong_count() > 0 { self.entries(runner, owner, cpu) } else { None };
         let Self { sender, mut items, name, .. } = self;
         let Some(entries) = entries else {
             return DoneBuildErrand { sender, made: None, left: items };

@@ -30,7 +30,7 @@ pub struct Counts {
 }
 
 /// What a topic's upkeep needs of it without the lock.
-pub struct Errand {
+pub struct Brief {
     pub id: TopicId,
     pub space: Name,
     /// The tenant that its watchers have named.
@@ -42,13 +42,13 @@ pub struct Errand {
 }
 
 pub enum Chore {
-    Topic(Arc<Errand>),
+    Topic(Arc<Brief>),
     Channel(ChannelId),
 }
 
 pub struct Slot {
     pub topic: Topic,
-    errand: Arc<Errand>,
+    brief: Arc<Brief>,
     /// The channel whose pushes it takes.
     pub channel: Option<ChannelId>,
     /// Its derived values may be stale for good, or a reader asks how current it is. Only a read can tell.
@@ -171,7 +171,7 @@ impl Hub {
         // A commit that writes none of the targets is not pushed.
         if slot.topic.held_through().unwrap_or(slot.topic.seq()) < seq {
             slot.is_in_doubt = true;
-            slot.errand.nudge.notify_one();
+            slot.brief.nudge.notify_one();
         }
     }
 
@@ -189,20 +189,19 @@ impl Hub {
             space.by_target.entry(target).insert(id);
         }
         let (topic, lines) = (Topic::new(named, targets.clone()), space.lines.clone());
-        let errand =
-            Arc::new(Errand { id, space: name.clone(), named, targets, nudge: Notify::new(), lines });
+        let brief = Arc::new(Brief { id, space: name.clone(), named, targets, nudge: Notify::new(), lines });
         self.slots
-            .insert(id, Slot { topic, errand: errand.clone(), channel: None, is_in_doubt: false, bytes: 0 });
+            .insert(id, Slot { topic, brief: brief.clone(), channel: None, is_in_doubt: false, bytes: 0 });
         self.counts.topics += 1;
-        self.add_chore(Chore::Topic(errand));
+        self.add_chore(Chore::Topic(brief));
         id
     }
 
     /// Later watchers get a topic of their own.
     pub fn close_to_newcomers(&mut self, id: TopicId) {
-        let errand = &self.slots[&id].errand;
-        let space = self.spaces.get_mut(&errand.space).expect("a topic has its space");
-        let key = (errand.named, errand.targets.clone());
+        let brief = &self.slots[&id].brief;
+        let space = self.spaces.get_mut(&brief.space).expect("a topic has its space");
+        let key = (brief.named, brief.targets.clone());
         if space.topics.get(&key) == Some(&id) {
             space.topics.remove(&key);
         }
@@ -212,13 +211,13 @@ impl Hub {
     pub fn remove_topic(&mut self, id: TopicId) -> Vec<Target> {
         self.detach(id);
         self.close_to_newcomers(id);
-        let Slot { errand, bytes, .. } = self.slots.remove(&id).expect("a topic is removed once");
-        let space = self.spaces.get_mut(&errand.space).expect("a topic has its space");
+        let Slot { brief, bytes, .. } = self.slots.remove(&id).expect("a topic is removed once");
+        let space = self.spaces.get_mut(&brief.space).expect("a topic has its space");
         space.holding.remove(&id);
         space.bytes -= bytes;
         self.counts.bytes -= bytes;
         self.counts.topics -= 1;
-        let mut unused = errand.targets.to_vec();
+        let mut unused = brief.targets.to_vec();
         unused.retain(|target| {
             let topics = space.by_target.entry(target);
             topics.remove(&id);
@@ -226,7 +225,7 @@ impl Hub {
         });
         unused.iter().for_each(|target| space.by_target.remove(target));
         if space.by_target.is_empty() {
-            self.spaces.remove(&errand.space);
+            self.spaces.remove(&brief.space);
         }
         unused
     }
@@ -234,7 +233,7 @@ impl Hub {
     /// Takes note of whatever has happened to a topic, and has its upkeep look if it must.
     pub fn account(&mut self, id: TopicId) {
         let slot = self.slots.get_mut(&id).expect("the topic has just been used");
-        let space = self.spaces.get_mut(&slot.errand.space).expect("a topic has its space");
+        let space = self.spaces.get_mut(&slot.brief.space).expect("a topic has its space");
         let topic = &mut slot.topic;
         let memory = |topic: &Topic| TOPIC_BYTES + topic.reader_count() * READER_BYTES + topic.memory();
         if memory(topic).saturating_sub(slot.bytes) > self.bounds.bytes_left(space.bytes, self.counts.bytes) {
@@ -251,7 +250,7 @@ impl Hub {
             }
         };
         if began_holding || topic.has_ended() || topic.needs_read() {
-            slot.errand.nudge.notify_one();
+            slot.brief.nudge.notify_one();
         }
     }
 
@@ -326,7 +325,7 @@ impl Hub {
             return self.break_channel(old);
         }
         mark!("watches go on through a split");
-        let is_moved = |id: &TopicId| range.contains(self.slots[id].errand.space.space_hash());
+        let is_moved = |id: &TopicId| range.contains(self.slots[id].brief.space.space_hash());
         for id in Vec::from_iter(channel.topics.extract_if(.., is_moved)) {
             self.attach(id, &Position { channel: new, pushed: 0, stale: Vec::new() });
             self.channel(new, 0).leader = Some(from);
@@ -351,7 +350,7 @@ impl Hub {
         if topic.is_none() {
             self.channels.remove(&id);
         }
-        Some(self.slot(topic?).errand.space.clone())
+        Some(self.slot(topic?).brief.space.clone())
     }
 
     /// `None` if the leader has no channel to this node, or could not be asked.
@@ -371,7 +370,7 @@ impl Hub {
             if slot.topic.has_derived {
                 mark!("a topic is read because derived values are stale");
                 slot.is_in_doubt = true;
-                slot.errand.nudge.notify_one();
+                slot.brief.nudge.notify_one();
             }
         }
     }

@@ -19,7 +19,7 @@ use tidewell_model::{ApiError, DocId, ErrorCode, Name, Seq, Tenant, mark};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::hub::Errand;
+use super::hub::Brief;
 use super::line::{Admitted, CallLine, Member, Terms};
 use super::topic::{Entry, ReaderId, too_large};
 use super::{PATIENCE, out_of_touch};
@@ -81,21 +81,21 @@ impl State {
 /// `None` if `limit` has passed.
 pub async fn call_in_turn(
     gateway: &Gateway,
-    errand: &Errand,
+    brief: &Brief,
     need: Need,
     terms: Terms,
     limit: &mut Instant,
 ) -> Option<Outcome> {
     let line = match need {
-        Need::Subscription => &errand.lines.for_subscribing,
-        Need::Documents => &errand.lines.for_store,
-        Need::DerivedValues => &errand.lines.for_derived,
+        Need::Subscription => &brief.lines.for_subscribing,
+        Need::Documents => &brief.lines.for_store,
+        Need::DerivedValues => &brief.lines.for_derived,
     };
     loop {
         let (outcome, told) = oneshot::channel();
-        let member = Member { id: errand.id, targets: errand.targets.clone(), outcome };
+        let member = Member { id: brief.id, targets: brief.targets.clone(), outcome };
         if let Admitted::Own(turn, party) = line.take_turn(member, terms, limit).await? {
-            let call = call_for(gateway, &errand.space, need, terms, party, line);
+            let call = call_for(gateway, &brief.space, need, terms, party, line);
             let mut call = pin!(timeout_at(*limit, call));
             let longest_turn = if need == Need::DerivedValues { DERIVED_TURN } else { PATIENCE };
             let in_turn = timeout(longest_turn, call.as_mut()).await;

@@ -11,7 +11,7 @@ use tidewell_model::watch::ChannelId;
 use tidewell_model::{ApiError, ErrorCode, Millis, Seq, mark};
 use tokio::time::{Instant, sleep};
 
-use super::hub::{Chore, Errand};
+use super::hub::{Brief, Chore};
 use super::line::Terms;
 use super::party::{Answer, MOST_TOPICS, Need, Outcome, State, TOPICS_OF_A_READ, call_in_turn};
 use super::topic::Topic;
@@ -38,7 +38,7 @@ pub async fn keep_up(gateway: &Gateway) {
     });
     let run = |chore| async move {
         match chore {
-            Chore::Topic(errand) => keep_topic(gateway, errand).await,
+            Chore::Topic(brief) => keep_topic(gateway, brief).await,
             Chore::Channel(id) => Box::pin(keep_channel(gateway, id)).await,
         }
     };
@@ -69,9 +69,9 @@ enum Step {
     Rest,
 }
 
-fn next_step(gateway: &Gateway, errand: &Errand, overdue: Seq) -> Step {
+fn next_step(gateway: &Gateway, brief: &Brief, overdue: Seq) -> Step {
     let mut hub = gateway.watches.0.lock();
-    let slot = hub.slot(errand.id);
+    let slot = hub.slot(brief.id);
     let topic = &slot.topic;
     match topic.held_through() {
         _ if topic.reader_count() == 0 => Step::Remove,
@@ -84,12 +84,12 @@ fn next_step(gateway: &Gateway, errand: &Errand, overdue: Seq) -> Step {
     }
 }
 
-async fn keep_topic(gateway: &Gateway, errand: Arc<Errand>) {
+async fn keep_topic(gateway: &Gateway, brief: Arc<Brief>) {
     let (mut overdue, mut give_up_at, mut most_topics) = (0, None, MOST_TOPICS);
     let mut last_refusal = None;
     loop {
-        let subscribes = match next_step(gateway, &errand, overdue) {
-            Step::Remove => return Box::pin(remove(gateway, &errand)).await,
+        let subscribes = match next_step(gateway, &brief, overdue) {
+            Step::Remove => return Box::pin(remove(gateway, &brief)).await,
             Step::Subscribe => true,
             Step::Read => false,
             Step::Settle(seq) => {
@@ -98,32 +98,32 @@ async fn keep_topic(gateway: &Gateway, errand: Arc<Errand>) {
                 continue;
             }
             Step::Rest => {
-                errand.nudge.notified().await;
+                brief.nudge.notified().await;
                 continue;
             }
         };
         let limit = give_up_at.get_or_insert_with(|| Instant::now() + PATIENCE);
-        let (need, terms) = wish(&gateway.watches.0.lock().slot(errand.id).topic, subscribes, most_topics);
-        let newest_reader = || gateway.watches.0.lock().slot(errand.id).topic.newest_reader();
+        let (need, terms) = wish(&gateway.watches.0.lock().slot(brief.id).topic, subscribes, most_topics);
+        let newest_reader = || gateway.watches.0.lock().slot(brief.id).topic.newest_reader();
         let asked_for = newest_reader();
         // Boxed, so that a topic at rest stays small.
         let Some(Outcome { answer, seen }) =
-            Box::pin(call_in_turn(gateway, &errand, need, terms, limit)).await
+            Box::pin(call_in_turn(gateway, &brief, need, terms, limit)).await
         else {
-            end(gateway, &errand, last_refusal.take().map_or_else(out_of_touch, |it: Box<ApiError>| *it));
+            end(gateway, &brief, last_refusal.take().map_or_else(out_of_touch, |it: Box<ApiError>| *it));
             continue;
         };
         if !subscribes && !matches!(answer, Ok(Answer::Read(_))) {
-            gateway.watches.0.lock().slot(errand.id).is_in_doubt = true;
+            gateway.watches.0.lock().slot(brief.id).is_in_doubt = true;
         }
         match answer {
             Ok(Answer::Watching(position, tenant)) => {
                 let mut hub = gateway.watches.0.lock();
-                hub.slot(errand.id).topic.tenant = Some(tenant);
-                hub.attach(errand.id, &position);
+                hub.slot(brief.id).topic.tenant = Some(tenant);
+                hub.attach(brief.id, &position);
             }
             Ok(Answer::Read(state)) => {
-                if take_state(gateway, &errand, &state, seen) {
+                if take_state(gateway, &brief, &state, seen) {
                     (give_up_at, most_topics, last_refusal) = (None, MOST_TOPICS, None);
                 }
             }
@@ -137,18 +137,18 @@ async fn keep_topic(gateway: &Gateway, errand: Arc<Errand>) {
             }
             // The fault may have ended before the newest reader came. Further ones must not put the failure off.
             Err(error) if error.code == ErrorCode::LoadFailed && newest_reader() > asked_for => {
-                gateway.watches.0.lock().close_to_newcomers(errand.id);
+                gateway.watches.0.lock().close_to_newcomers(brief.id);
                 (give_up_at, last_refusal) = (None, Some(Box::new(error)));
             }
-            Err(error) => end(gateway, &errand, error),
+            Err(error) => end(gateway, &brief, error),
         }
     }
 }
 
-fn end(gateway: &Gateway, errand: &Errand, error: ApiError) {
+fn end(gateway: &Gateway, brief: &Brief, error: ApiError) {
     let mut hub = gateway.watches.0.lock();
-    hub.slot(errand.id).topic.end(error);
-    hub.account(errand.id);
+    hub.slot(brief.id).topic.end(error);
+    hub.account(brief.id);
 }
 
 fn wish(topic: &Topic, subscribes: bool, most_topics: usize) -> (Need, Terms) {
@@ -163,18 +163,18 @@ fn wish(topic: &Topic, subscribes: bool, most_topics: usize) -> (Need, Terms) {
 }
 
 /// True if the topic has got a state.
-fn take_state(gateway: &Gateway, errand: &Errand, read: &State, seen: Seq) -> bool {
-    let docs = read.part(&errand.targets);
+fn take_state(gateway: &Gateway, brief: &Brief, read: &State, seen: Seq) -> bool {
+    let docs = read.part(&brief.targets);
     let mut hub = gateway.watches.0.lock();
     if read.seq < seen {
         mark!("a read is older than what a topic had seen before it");
         // Commits were lost. The leader learns that as the topic subscribes again, and leaps over their seqs.
-        hub.detach(errand.id);
+        hub.detach(brief.id);
         return false;
     }
-    let slot = hub.slot(errand.id);
+    let slot = hub.slot(brief.id);
     if !slot.topic.has_ended() {
-        wake_for(errand.space.space_hash());
+        wake_for(brief.space.space_hash());
         // The state is good even if the channel has broken meanwhile. It just cannot be followed.
         slot.topic.on_read(read.seq, docs, read.last_reader);
         if slot.channel.is_none() {
@@ -182,19 +182,19 @@ fn take_state(gateway: &Gateway, errand: &Errand, read: &State, seen: Seq) -> bo
             slot.topic.stop_following();
         }
     }
-    hub.account(errand.id);
+    hub.account(brief.id);
     true
 }
 
 /// A new watcher never joins a topic that has lost its last one, so none can have come meanwhile.
-async fn remove(gateway: &Gateway, errand: &Errand) {
+async fn remove(gateway: &Gateway, brief: &Brief) {
     let request = {
         let mut hub = gateway.watches.0.lock();
-        let targets = hub.remove_topic(errand.id);
+        let targets = hub.remove_topic(brief.id);
         (!targets.is_empty()).then(|| Request::Unwatch { targets, stamp: hub.next_number() })
     };
     if let Some(request) = request {
         // If this fails, the leader pushes more than is needed until the channel ends.
-        let _ = gateway.calls.ask(&errand.space, request).await;
+        let _ = gateway.calls.ask(&brief.space, request).await;
     }
 }

@@ -8,7 +8,7 @@ use crate::{CodeHash, DocId, Leadership, Millis, Name, ShardId};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SuccessionMessage {
     AskForRoom,
-    Room(Room),
+    Room(LeadCapacity),
     /// The receiver is about to lead the shard. It answers once it has loaded what these spaces use.
     Prepare {
         shard: ShardId,
@@ -28,7 +28,8 @@ pub enum SuccessionMessage {
 
 /// How much more a store could lead.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Room {
+#[serde(rename = "Room")]
+pub struct LeadCapacity {
     /// The thousandths of the time in which its lanes work, or wait for a core to go on.
     pub busy: u64,
     /// The requests a second that keep them so busy.

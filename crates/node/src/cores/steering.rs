@@ -2,7 +2,7 @@
 //! carries out orders on the groups that it leads.
 
 use tidewell_control::{
-    Bequest, Census, Controller, Errand, Foreman, Holding, OrderCounts, Policy, ShardReport, Step,
+    Bequest, Census, Controller, Directive, Foreman, Holding, OrderCounts, Policy, ShardReport, Step,
 };
 use tidewell_model::cluster::{CONTROL_GROUP, MapChange};
 use tidewell_model::routing::{Route, Router};
@@ -175,27 +175,27 @@ impl Steering {
         let holdings =
             || groups.status().into_iter().filter(|copy| copy.has_state).filter_map(holding).collect();
         match self.foreman.receive(now, from, bytes, holdings) {
-            Some(Errand::Reply(message)) => {
+            Some(Directive::Reply(message)) => {
                 self.outgoing.push((from, *message));
                 // Only the attempt to open it begins a roll call, and beats may still go to former members.
                 self.with_controller(groups, now, |_, _| {});
             }
-            Some(Errand::Tell(message)) => self.outgoing.push((self.me, *message)),
-            Some(Errand::Fenced(saved)) => groups.note_fences(&saved),
-            Some(Errand::Absent(stores)) => self.roll_call.absent = stores,
-            Some(Errand::Census(census)) => {
+            Some(Directive::Tell(message)) => self.outgoing.push((self.me, *message)),
+            Some(Directive::Fenced(saved)) => groups.note_fences(&saved),
+            Some(Directive::Absent(stores)) => self.roll_call.absent = stores,
+            Some(Directive::Census(census)) => {
                 groups.note_roll_call(Some((census.control.0, &census.control.1)));
                 self.roll_call = RollCall { census: Some(census), ..RollCall::default() };
                 self.with_controller(groups, now, |_, _| {});
             }
-            Some(Errand::TakeOver(Bequest { group, survivors, parts, running, lost, .. })) => {
+            Some(Directive::TakeOver(Bequest { group, survivors, parts, running, lost, .. })) => {
                 if let Err(refusal) = groups.force_parts(group, &survivors, &parts, &running, &lost) {
                     tracing::error!(group, "cannot take the group over: {refusal}");
                 }
             }
-            Some(Errand::Resume { boot, without }) => groups.do_without(boot, &without),
-            Some(Errand::Superseded(group)) => groups.end_salvage(group),
-            Some(Errand::BeginAgain(route)) => groups.begin_again(&route),
+            Some(Directive::Resume { boot, without }) => groups.do_without(boot, &without),
+            Some(Directive::Superseded(group)) => groups.end_salvage(group),
+            Some(Directive::BeginAgain(route)) => groups.begin_again(&route),
             None => {}
         }
     }

@@ -14,7 +14,7 @@ use crate::clock::Clock;
 use crate::cores::delegation::News;
 use crate::cores::lane::{LaneInput, is_urgent};
 use crate::cores::vitals::{Vitals, Watchdog};
-use crate::mailbox::{Mailbox, Room, Urgency};
+use crate::mailbox::{InboxMemory, Mailbox, Urgency};
 use crate::switchboard::Mail;
 
 #[expect(clippy::large_enum_variant, reason = "a box would be freed on another core")]
@@ -42,9 +42,9 @@ pub(crate) struct Lanes {
 }
 
 impl Lanes {
-    pub fn new(boot: BootId, clock: Clock, count: usize, room: &Room) -> Arc<Self> {
+    pub fn new(boot: BootId, clock: Clock, count: usize, memory: &InboxMemory) -> Arc<Self> {
         let thread = || Thread {
-            inbox: Mailbox::sharing(room.clone()),
+            inbox: Mailbox::sharing(memory.clone()),
             readings: Mutex::default(),
             has_reported: false.into(),
             lacks_a_core_until: Box::default(),

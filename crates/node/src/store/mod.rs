@@ -35,7 +35,7 @@ use crate::clock::Clock;
 use crate::cores::store_host::{Config, StoreHost};
 use crate::cores::store_work::StoreReadings;
 use crate::cores::vitals;
-use crate::mailbox::{Mailbox, Room, Urgency};
+use crate::mailbox::{InboxMemory, Mailbox, Urgency};
 use crate::space_limit::SpaceLimit;
 use crate::stop::Stop;
 use crate::switchboard::Switchboard;
@@ -51,7 +51,7 @@ pub(crate) fn start(
     clock: Clock,
     config: Config,
     mut disk: Disk,
-    (reserve, inbox_room): (Reserve, Room),
+    (reserve, inbox_memory): (Reserve, InboxMemory),
     (options, fakes, sandbox): (&Options, Option<Fakes>, &Sandbox),
 ) -> anyhow::Result<Arc<StoreInbox>> {
     let (node, warmers) = (config.replica.node, config.warmers());
@@ -65,7 +65,7 @@ pub(crate) fn start(
     let mut host = StoreHost::open(config, disk.log.clone(), disk.engine, clock.elapsed())?;
     let held_copies = host.replicas().holds_copies();
     let start_number = host.replicas().start_number();
-    let mailbox = Mailbox::sharing(inbox_room);
+    let mailbox = Mailbox::sharing(inbox_memory);
     let inbox = Arc::new(StoreInbox {
         held_copies,
         start_number,

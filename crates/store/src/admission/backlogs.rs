@@ -13,11 +13,11 @@ const LONG_IN_A_SURGE: Millis = 300;
 /// A queue with long waits that has grown by a quarter, to this much work and this many events, is not given time to stand.
 const MOST_WORK: Micros = 15_000_000;
 const FEWEST: u64 = 64;
-const TIME_OF_ROOM: f32 = 100.0;
+const TIME_OF_BACKLOG: f32 = 100.0;
 /// It also has room for this many of its waves, so that a slow network never starves it.
-const WAVES_OF_ROOM: f32 = 3.0;
+const WAVES_OF_BACKLOG: f32 = 3.0;
 /// And for this many events, if it finishes them in the span over which its pace is taken.
-const LEAST_ROOM: f32 = 16.0;
+const LEAST_BOUND: f32 = 16.0;
 const PACE_SPAN: f32 = 1_000.0;
 
 #[derive(Debug, Default)]
@@ -41,8 +41,8 @@ struct Backlog {
 impl Backlog {
     fn room(&self, now: Millis) -> Option<f32> {
         let (by_time, by_waves) =
-            (self.events * TIME_OF_ROOM / PACE_SPAN, WAVES_OF_ROOM * self.events / self.waves);
-        self.gauge.stands(now).then(|| by_time.max(by_waves).max(self.events.min(LEAST_ROOM)))
+            (self.events * TIME_OF_BACKLOG / PACE_SPAN, WAVES_OF_BACKLOG * self.events / self.waves);
+        self.gauge.stands(now).then(|| by_time.max(by_waves).max(self.events.min(LEAST_BOUND)))
     }
 }
 
@@ -108,7 +108,7 @@ impl Backlogs {
         }
     }
 
-    pub fn room_of(&self, now: Millis, space: &Name) -> Option<f32> {
+    pub fn backlog_bound_of(&self, now: Millis, space: &Name) -> Option<f32> {
         self.0.get(space)?.room(now)
     }
 
@@ -118,7 +118,7 @@ impl Backlogs {
 
     /// The backlog that a move leaves is no sign, but a move cures no overload either.
     pub fn on_lease_change(&mut self, now: Millis, space: &Name) {
-        if self.room_of(now, space).is_none() {
+        if self.backlog_bound_of(now, space).is_none() {
             self.0.remove(space);
         }
     }
@@ -142,8 +142,8 @@ mod tests {
         let (mut backlogs, space) = (Backlogs::default(), Name::new("a").unwrap());
         let wave = Finished { events: 100, longest_wait: Some(3_600_000), ..Finished::default() };
         (1..50).for_each(|step| backlogs.on_wave(100 * step, &space, wave, 1_000, 0, false));
-        assert!(backlogs.room_of(5_000, &space).is_some());
+        assert!(backlogs.backlog_bound_of(5_000, &space).is_some());
         backlogs.on_wave(5_000, &space, wave, 0, 0, false);
-        assert_eq!(backlogs.room_of(7_000, &space), None);
+        assert_eq!(backlogs.backlog_bound_of(7_000, &space), None);
     }
 }

@@ -279,7 +279,7 @@ impl Admission {
         let cost = cost + self.accounts.of(&call.space).opening_cost(&call.request);
         self.on_admitted(&call, weight, cost, if used.is_some() { Class::Excess } else { Class::Usual });
         // A space with a backlog has yet to find room for it.
-        if self.room_of(&call.space).is_none() {
+        if self.backlog_bound_of(&call.space).is_none() {
             call.ticket().into_iter().for_each(|ticket| self.seniority.on_success(ticket));
         }
         call
@@ -407,8 +407,8 @@ impl Admission {
     }
 
     /// How many events may be pending if a new one is to be accepted, where the space cannot keep up.
-    pub(crate) fn room_of(&self, space: &Name) -> Option<f32> {
-        self.backlogs.room_of(self.now, space)
+    pub(crate) fn backlog_bound_of(&self, space: &Name) -> Option<f32> {
+        self.backlogs.backlog_bound_of(self.now, space)
     }
 
     /// A request has asked for room in such a space.
@@ -425,7 +425,7 @@ impl Admission {
     }
 
     pub fn overloaded_spaces(&self, range: HashRange) -> u64 {
-        let surging = self.new_work.surging_spaces().filter(|space| self.room_of(space).is_none());
+        let surging = self.new_work.surging_spaces().filter(|space| self.backlog_bound_of(space).is_none());
         self.backlogs.limited(self.now).chain(surging).filter(|it| range.contains(it.space_hash())).count()
             as u64
     }

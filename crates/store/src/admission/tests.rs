@@ -109,7 +109,7 @@ impl Lane {
 
     fn accept(&mut self, call: Arrival) {
         let space = usize::from(call.id.lane);
-        if let Some(room) = self.admission.room_of(&call.space) {
+        if let Some(room) = self.admission.backlog_bound_of(&call.space) {
             let ticket = call.ticket().unwrap();
             let fits = (self.pending[space].len() as f32)
                 < room * self.admission.seniority.advantage(ticket, self.now);
@@ -926,7 +926,7 @@ fn overloaded(crowd: u64, wait_at: impl Fn(Millis) -> Millis) -> Option<(Millis,
             wave,
             if crowd >= 256 { 2 * wait.saturating_sub(5) } else { 255.min(wait / 4) },
         );
-        admission.room_of(&space).map(|_| now - 1_000)
+        admission.backlog_bound_of(&space).map(|_| now - 1_000)
     }));
     Some((*times.first()?, *times.last()?))
 }
@@ -962,7 +962,7 @@ fn a_growing_queue_of_slow_events_is_limited_before_it_holds_minutes_of_work() {
             let wave =
                 Finished { events: 1, longest_wait: Some(now), effort, of_clients, ..Finished::default() };
             admission.on_edit(&space, wave, pending);
-            admission.room_of(&space).map(|_| pending)
+            admission.backlog_bound_of(&space).map(|_| pending)
         })
     };
     let flooded = limited_at(0, 25).unwrap();
@@ -982,7 +982,7 @@ fn a_cold_spaces_burst_is_not_limited_for_the_cost_of_a_few_waves() {
         let (effort, of_clients) = (Effort { micros: 10_000, waited: 0 }, posted as i64 - events as i64);
         let wave = Finished { events, longest_wait: Some(now), effort, of_clients, ..Finished::default() };
         admission.on_edit(&space, wave, pending);
-        assert_eq!(admission.room_of(&space), None, "at {now}");
+        assert_eq!(admission.backlog_bound_of(&space), None, "at {now}");
     }
 }
 
@@ -998,7 +998,7 @@ fn a_spaces_room_is_what_it_finishes_in_a_short_time_or_else_a_few_waves() {
                 1_000,
             );
         }
-        admission.room_of(&space).unwrap().round()
+        admission.backlog_bound_of(&space).unwrap().round()
     };
     assert!((395.0..=405.0).contains(&room(10)), "{}", room(10));
     assert_eq!(room(400), 120.0);

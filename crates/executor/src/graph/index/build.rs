@@ -173,11 +173,11 @@ impl Deriver<'_> {
                 (None, _) => source.page = Some(Page { items: Vec::new(), more: false }),
                 (_, Fetch::Asked(_)) => {}
                 (Some(range), Fetch::Due) => {
-                    let claim = source.fetch.ask();
+                    let token = source.fetch.ask();
                     self.fetch(
                         cx,
                         index,
-                        claim,
+                        token,
                         vec![Load::Range { range, reverse: false, limit: limit as u32 }],
                     );
                 }
@@ -218,10 +218,10 @@ impl Deriver<'_> {
             )),
             None => None,
         };
-        while let Some((claim, items)) =
+        while let Some((token, items)) =
             self.graph.pipeline(index).next_errand(cx.errands_away < MOST_ERRANDS, budget)
         {
-            let (sender, name, maker) = (Sender { index, claim }, name.clone(), maker.clone());
+            let (sender, name, maker) = (Sender { index, token }, name.clone(), maker.clone());
             let errand = BuildErrand { sender, name, maker, items };
             self.view.lease.send_errand(cx, program.clone(), Work::Build(errand));
         }
@@ -283,7 +283,7 @@ impl Deriver<'_> {
         Ok(())
     }
 
-    fn fetch(&self, cx: &mut Context, index: CellIx, claim: Weak<()>, loads: Vec<Load>) {
+    fn fetch(&self, cx: &mut Context, index: CellIx, token: Weak<()>, loads: Vec<Load>) {
         cx.stats.loads += loads.len() as u64;
         let batch = LoadBatch {
             epoch: self.view.lease.epoch,
@@ -291,22 +291,22 @@ impl Deriver<'_> {
             loads,
             max_bytes: cx.most_reply_bytes(),
         };
-        let load = BuildLoad { index, claim, _under_way: cx.batches.clone() };
+        let load = BuildLoad { index, token, _under_way: cx.batches.clone() };
         self.view.lease.call(cx, Request::Load(batch), Purpose::Build(load));
     }
 
     pub fn on_build_load(&mut self, load: BuildLoad, answer: Option<Response>) {
-        let BuildLoad { index, claim, .. } = load;
+        let BuildLoad { index, token, .. } = load;
         let Some(pipeline) = self.graph.builds.pipelines.get_mut(&index) else { return };
         let loaded = if let Some(Response::Loaded(reply)) = answer { reply.loaded } else { Vec::new() };
-        if let Some(at) = pipeline.sources.iter().position(|it| it.fetch.awaits(&claim)) {
+        if let Some(at) = pipeline.sources.iter().position(|it| it.fetch.awaits(&token)) {
             pipeline.sources[at].fetch = Fetch::Failed;
             if let Some(Loaded::Range(Page { items, more })) = loaded.into_iter().next() {
                 let items = items.into_iter().map(|(id, _, value)| (id, value)).collect();
                 self.take_scanned(index, at, Page { items, more });
             }
         } else if let Some(round) = &mut pipeline.round
-            && let Some(at) = round.lots.iter().position(|it| it.fetch.awaits(&claim))
+            && let Some(at) = round.lots.iter().position(|it| it.fetch.awaits(&token))
         {
             let answered = loaded.len();
             let old = Vec::from_iter(loaded.into_iter().map_while(|loaded| match loaded {

@@ -20,11 +20,11 @@ const MOST_PAGE: usize = 4_096;
 /// What a row takes in memory beyond its text, as a multiple of that.
 const MEMORY_PER_BYTE: usize = 3;
 
-/// An answer that names a claim which is gone is for a former build.
-pub type Claim = Arc<()>;
+/// An answer that names a token which is gone is for a former build.
+pub type BuildToken = Arc<()>;
 
-fn is_for(claim: &Claim, answer: &Weak<()>) -> bool {
-    Arc::as_ptr(claim) == answer.as_ptr()
+fn is_for(token: &BuildToken, answer: &Weak<()>) -> bool {
+    Arc::as_ptr(token) == answer.as_ptr()
 }
 
 /// A load that goes round the cache.
@@ -32,21 +32,21 @@ fn is_for(claim: &Claim, answer: &Weak<()>) -> bool {
 pub enum Fetch {
     #[default]
     Due,
-    Asked(Claim),
+    Asked(BuildToken),
     /// It is made again through the cache, whose loader waits out an outage and reports damage.
     Failed,
 }
 
 impl Fetch {
     pub fn ask(&mut self) -> Weak<()> {
-        let claim = Claim::default();
-        let weak = Arc::downgrade(&claim);
-        *self = Self::Asked(claim);
+        let token = BuildToken::default();
+        let weak = Arc::downgrade(&token);
+        *self = Self::Asked(token);
         weak
     }
 
     pub(super) fn awaits(&self, answer: &Weak<()>) -> bool {
-        matches!(self, Self::Asked(claim) if is_for(claim, answer))
+        matches!(self, Self::Asked(token) if is_for(token, answer))
     }
 }
 
@@ -58,7 +58,7 @@ pub struct Source {
 
 enum Part {
     Waiting(Vec<Item>),
-    Away { claim: Claim, items: usize, bytes: usize },
+    Away { token: BuildToken, items: usize, bytes: usize },
     Made(Made),
 }
 
@@ -193,17 +193,18 @@ impl Pipeline {
         let at = self.parts.iter().position(|part| matches!(part, Part::Waiting(_)))?;
         let is_due = at == 0 || is_below_cap && self.item_bytes.is_some() && self.part_bytes() <= 2 * budget;
         let Part::Waiting(items) = self.parts.get_mut(at).filter(|_| is_due)? else { return None };
-        let (taken, claim) = (Vec::from_iter(items.drain(..self.batch.min(items.len()))), Claim::default());
+        let (taken, token) =
+            (Vec::from_iter(items.drain(..self.batch.min(items.len()))), BuildToken::default());
         if items.is_empty() {
             self.parts.remove(at);
         }
-        let weak = Arc::downgrade(&claim);
-        self.parts.insert(at, Part::Away { claim, items: taken.len(), bytes: taken.size() });
+        let weak = Arc::downgrade(&token);
+        self.parts.insert(at, Part::Away { token, items: taken.len(), bytes: taken.size() });
         Some((weak, taken))
     }
 
     pub fn take_back(&mut self, DoneBuildErrand { sender, made, left }: DoneBuildErrand) {
-        let is_it = |part: &Part| matches!(part, Part::Away { claim, .. } if is_for(claim, &sender.claim));
+        let is_it = |part: &Part| matches!(part, Part::Away { token, .. } if is_for(token, &sender.token));
         let Some(at) = self.parts.iter().position(is_it) else { return };
         if self.parts.iter().take(at).any(|part| matches!(part, Part::Away { .. })) {
             mark!("an errand overtakes an earlier one");

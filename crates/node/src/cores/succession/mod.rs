@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewell_control::Appetite;
-use tidewell_model::succession::{Room, SuccessionMessage, WorkingSet};
+use tidewell_model::succession::{LeadCapacity, SuccessionMessage, WorkingSet};
 use tidewell_model::{Leadership, Millis, Name, NodeId, ShardId, mark};
 
 use self::choice::{Candidate, choose};
@@ -81,7 +81,7 @@ pub(super) struct Succession {
     led: BTreeMap<ShardId, Led>,
     /// The loads of the shards that are coming here, and until when those count.
     coming: BTreeMap<ShardId, (u64, Millis)>,
-    rooms: BTreeMap<NodeId, Room>,
+    rooms: BTreeMap<NodeId, LeadCapacity>,
     heard_at: BTreeMap<NodeId, Millis>,
     asks_at: Millis,
     stopping_since: Option<Millis>,
@@ -144,10 +144,10 @@ impl Succession {
         self.coming.get(&shard).map(|it| it.0).or(self.led.get(&shard).map(|led| led.load)).unwrap_or(0)
     }
 
-    fn room(&self) -> Room {
+    fn room(&self) -> LeadCapacity {
         let measured = || self.led.iter().filter(|(shard, _)| !self.coming.contains_key(shard));
         let leads = (measured().count() + self.coming.len()) as u64;
-        Room {
+        LeadCapacity {
             busy: self.health.busy(),
             load: measured().map(|(_, led)| led.load).sum(),
             coming_load: self.coming.values().map(|(load, _)| load).sum(),

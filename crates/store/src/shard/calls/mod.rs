@@ -358,7 +358,7 @@ impl Shard {
     fn status(&mut self, call: &mut Call<'_, '_>) -> Answer {
         let (leader, replicas) = (self.config.node, call.context.route.replicas.clone());
         let stuck = self.leases.is_stuck(call.space) || self.drain.stuck.contains_key(call.space);
-        let overloaded = call.context.admission.room_of(call.space).is_some();
+        let overloaded = call.context.admission.backlog_bound_of(call.space).is_some();
         let unreadable = self.unreadable.records_of(call.space);
         self.edit_in_any_state(call.context, call.space, |edit| {
             // The oldest event may be just what cannot be read.

@@ -113,7 +113,7 @@ impl Shard {
             given_up_at: beginnings.given_up_at,
             retention: self.config.retention,
             cache_bytes: self.config.cache_bytes / 2,
-            backlog_bound: context.admission.room_of(space),
+            backlog_bound: context.admission.backlog_bound_of(space),
             seniority: &context.admission.seniority,
             wave_bytes: self.config.wave_bytes,
             trigger_bytes: self.config.trigger_bytes,
