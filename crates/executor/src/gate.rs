@@ -53,8 +53,8 @@ impl Gate {
     /// That also asks whether the lease still stands, and lets a new leader see whether commits were lost.
     pub fn ask_if_committed(&mut self, view: &View, cx: &mut Context, seq: Seq) {
         self.asked = self.asked.max(seq);
-        let request = Request::CheckLease { epoch: view.lease.epoch, committed: view.committed() };
-        view.lease.call(cx, request, Purpose::Commit { seq });
+        let request = Request::CheckLease { epoch: view.lease().epoch, committed: view.committed() };
+        view.lease().call(cx, request, Purpose::Commit { seq });
     }
 
     /// Sends those who wait back to the store.
@@ -67,7 +67,7 @@ impl Gate {
     }
 
     pub fn check_invariants(&self, view: &View) {
-        let (Self { asked, waiting }, name) = (self, &view.lease.name);
+        let (Self { asked, waiting }, name) = (self, &view.lease().name);
         assert!(waiting.iter().is_sorted_by_key(|(seq, _)| seq), "output leaves {name} in order");
         let is_awaited = |seq| view.committed() < seq && seq <= *asked;
         assert!(waiting.iter().all(|(seq, _)| is_awaited(*seq)), "the gate of {name} will open");

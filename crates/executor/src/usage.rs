@@ -97,9 +97,9 @@ impl Tally {
         {
             self.logged.push((program.clone(), query.clone(), cx.now));
             text.truncate(text.floor_char_boundary(ERROR_BYTES));
-            let request = Request::LogQueryError { epoch: view.lease.epoch, program, query, text };
+            let request = Request::LogQueryError { epoch: view.lease().epoch, program, query, text };
             cx.call(
-                view.lease.name.clone(),
+                view.lease().name.clone(),
                 request,
                 cx.now + QUIET_AFTER_AN_ERROR,
                 (NO_SPACE, Purpose::Report),
@@ -109,7 +109,7 @@ impl Tally {
 
     fn count_item(&mut self, view: &View, cx: &Context, item: Item) {
         if self.due_at.is_none() {
-            self.begin(cx, &view.lease.name);
+            self.begin(cx, &view.lease().name);
         }
         self.add(item, view.committed());
     }
@@ -148,9 +148,9 @@ impl Tally {
         self.merge_all(view.committed());
         cx.usage_reports += 1;
         let items = std::mem::take(&mut self.items);
-        let report = Report { epoch: view.lease.epoch, number: cx.usage_reports, hour: self.hour, items };
+        let report = Report { epoch: view.lease().epoch, number: cx.usage_reports, hour: self.hour, items };
         let request = Request::ReportUsage(Arc::new(report));
-        cx.call(view.lease.name.clone(), request, cx.now + REPORT_PATIENCE, (NO_SPACE, Purpose::Report));
+        cx.call(view.lease().name.clone(), request, cx.now + REPORT_PATIENCE, (NO_SPACE, Purpose::Report));
     }
 }
 

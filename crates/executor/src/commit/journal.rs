@@ -127,8 +127,8 @@ impl Journal {
 
     /// For a run that is about to be added. True if readers must be told.
     pub fn lay_over(&mut self, view: &mut View, ix: CellIx, value: Option<Json>, hops: Hops) -> bool {
-        view.cache[ix].writers += 1;
-        self.causes.if_used(|causes| causes.on_run_write(&view.cache[ix].id, hops));
+        view.cache_mut()[ix].writers += 1;
+        self.causes.if_used(|causes| causes.on_run_write(&view.cache()[ix].id, hops));
         // An equal value disturbs no one, but is kept: the run that it equals may be withdrawn.
         view.show(ix, Some(value))
     }
@@ -158,7 +158,7 @@ impl Journal {
         let mut places = None::<HashMap<_, _>>;
         for (place, run) in (0..).zip(&self.sent) {
             for (ix, value) in &run.writes {
-                let cell = &view.cache[*ix];
+                let cell = &view.cache()[*ix];
                 let at = if cell.writers == 1 {
                     writes.len()
                 } else {
@@ -188,15 +188,15 @@ impl Journal {
             self.fewer_runs = Some(runs + runs / 8 + 1).filter(|&runs| runs < OPEN_RUNS);
         }
         for run in self.sent.drain(..) {
-            run.footprint.release(&mut view.cache);
+            run.footprint.release(view.cache_mut());
             self.effects -= run.handled.effects.len() as u64;
             self.effects_committed += run.handled.effects.len() as u64;
             for (ix, value) in run.writes {
-                view.cache.set_stored(ix, value.map(Ok), seq);
-                view.cache[ix].writers -= 1;
-                if view.cache[ix].writers == 0 {
-                    view.cache.set_pending(ix, None);
-                    self.causes.if_used(|causes| causes.on_write_committed(&view.cache[ix].id, seq));
+                view.cache_mut().set_stored(ix, value.map(Ok), seq);
+                view.cache_mut()[ix].writers -= 1;
+                if view.cache()[ix].writers == 0 {
+                    view.cache_mut().set_pending(ix, None);
+                    self.causes.if_used(|causes| causes.on_write_committed(&view.cache()[ix].id, seq));
                 }
             }
         }
@@ -208,7 +208,7 @@ impl Journal {
             let depends = programs.contains(&run.event.program) || run.footprint.is_touched(&touched);
             if depends {
                 programs.insert(run.event.program.clone());
-                run.writes.iter().for_each(|(ix, _)| touched.add(&view.cache, &view.cache[*ix].id));
+                run.writes.iter().for_each(|(ix, _)| touched.add(view.cache(), &view.cache()[*ix].id));
             }
             depends
         };
@@ -219,16 +219,16 @@ impl Journal {
     pub fn undo_writes(&mut self, view: &mut View, withdrawn: &[Run]) -> Vec<DocId> {
         let mut uncovered = BTreeMap::new();
         for run in withdrawn {
-            run.footprint.release(&mut view.cache);
+            run.footprint.release(view.cache_mut());
             self.open_bytes -= run.size;
             self.effects -= run.handled.effects.len() as u64;
             for (ix, _) in &run.writes {
-                view.cache[*ix].writers -= 1;
-                self.causes.if_used(|causes| causes.on_write_withdrawn(&view.cache[*ix].id));
+                view.cache_mut()[*ix].writers -= 1;
+                self.causes.if_used(|causes| causes.on_write_withdrawn(&view.cache()[*ix].id));
                 uncovered.insert(*ix, None);
             }
         }
-        if uncovered.keys().any(|ix| view.cache[*ix].writers > 0) {
+        if uncovered.keys().any(|ix| view.cache()[*ix].writers > 0) {
             mark!("a withdrawal uncovers another run's write");
             for (ix, value) in self.writes() {
                 uncovered.entry(*ix).and_modify(|write| *write = Some(value.clone()));
@@ -236,7 +236,7 @@ impl Journal {
         }
         uncovered
             .into_iter()
-            .filter_map(|(ix, write)| view.show(ix, write).then(|| view.cache[ix].id.clone()))
+            .filter_map(|(ix, write)| view.show(ix, write).then(|| view.cache()[ix].id.clone()))
             .collect()
     }
 }

@@ -181,7 +181,7 @@ impl Quota {
     ) -> bool {
         let Task::Handle(event) = scheduler[id].task() else { return false };
         let targets = Vec::from_iter(effects.iter().filter_map(|effect| match effect {
-            Effect::Send { target, letter, .. } if *target == view.lease.name => Some(&letter.program),
+            Effect::Send { target, letter, .. } if *target == view.lease().name => Some(&letter.program),
             _ => None,
         }));
         let queue = &scheduler.queue;

@@ -292,7 +292,7 @@ impl Contention {
         if self.turn == TurnState::Wanted && !has_wave_in_flight {
             mark!("a turn is asked for");
             self.note_asked(cx);
-            view.lease.call(cx, Request::TakeTurn { epoch: view.lease.epoch }, Purpose::Turn);
+            view.lease().call(cx, Request::TakeTurn { epoch: view.lease().epoch }, Purpose::Turn);
         }
     }
 
@@ -336,12 +336,12 @@ impl Contention {
             self.is_long = self.awaits_loads(view, scheduler);
             if self.is_long {
                 mark!("a turn is prolonged for loads");
-                let request = Request::ProlongTurn { epoch: view.lease.epoch, seq };
+                let request = Request::ProlongTurn { epoch: view.lease().epoch, seq };
                 cx.call(
-                    view.lease.name.clone(),
+                    view.lease().name.clone(),
                     request,
                     cx.now + PROLONG_EVERY,
-                    (view.lease.id, Purpose::Report),
+                    (view.lease().id, Purpose::Report),
                 );
             }
         }

@@ -31,7 +31,7 @@ impl Contention {
     fn is_slow_read(&self, view: &View, scheduler: &Scheduler, id: JobId) -> bool {
         let job = &scheduler[id];
         let is_needed_anyway =
-            matches!(*job.task(), Task::Derive(ix) if view.cache[ix].is_index() || view.is_followed(ix));
+            matches!(*job.task(), Task::Derive(ix) if view.cache()[ix].is_index() || view.is_followed(ix));
         job.patron().is_read
             && !is_needed_anyway
             && matches!(scheduler.end_of_waits(id), Some((_, Wait::Loads { .. })))

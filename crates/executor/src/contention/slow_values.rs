@@ -30,7 +30,7 @@ impl Contention {
     pub(super) fn starves_a_trigger(&self, view: &View, scheduler: &Scheduler, id: JobId) -> bool {
         let job = &scheduler[id];
         if job.losses().count <= LOSSES_OF_A_WHOLE_CALL + 1
-            || !matches!(*job.task(), Task::Derive(ix) if !view.cache[ix].is_index() && !self.has_had_its_turn(view, ix))
+            || !matches!(*job.task(), Task::Derive(ix) if !view.cache()[ix].is_index() && !self.has_had_its_turn(view, ix))
         {
             return false;
         }
@@ -61,7 +61,7 @@ impl Contention {
     }
 
     fn has_had_its_turn(&self, view: &View, ix: CellIx) -> bool {
-        self.slow_values.0.contains_key(&view.cache[ix].id)
+        self.slow_values.0.contains_key(&view.cache()[ix].id)
     }
 
     /// For a job that is about to end.
@@ -84,7 +84,7 @@ impl Contention {
         } else {
             return;
         };
-        self.slow_values.0.insert(view.cache[ix].id.clone(), now + pause);
+        self.slow_values.0.insert(view.cache()[ix].id.clone(), now + pause);
     }
 
     /// For a program that has been deployed or removed.

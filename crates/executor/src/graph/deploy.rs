@@ -87,10 +87,10 @@ impl Deriver<'_> {
     }
 
     fn add_node(&mut self, id: &DocId) -> CellIx {
-        let ix = self.view.cache.intern(id);
+        let ix = self.view.cache_mut().intern(id);
         self.graph.members.insert(id.clone(), ix);
         self.graph.removed.remove(id);
-        self.view.cache[ix].node = Some(new_node(id));
+        self.view.cache_mut()[ix].node = Some(new_node(id));
         self.graph.forget_value(self.view, ix);
         self.disturb(id, Cause::Client);
         self.make_dirty(ix);
@@ -104,7 +104,7 @@ impl Deriver<'_> {
         }
         self.graph.set_inputs(self.view, ix, &[]);
         self.mark_clean(ix);
-        self.view.cache[ix].node = None;
+        self.view.cache_mut()[ix].node = None;
         self.graph.removed.extend((!id.is_index()).then(|| id.clone()));
         self.graph.newborn.forget(id);
         self.graph.forget_value(self.view, ix);

@@ -39,7 +39,7 @@ impl Graph {
     /// Whether the wave that is being cut leaves nothing to tell triggers, but of values that cannot be computed.
     pub(super) fn followed_are_current(&self, view: &View) -> bool {
         let is_told = |ix: CellIx| {
-            let cell = &view.cache[ix];
+            let cell = &view.cache()[ix];
             let is_sent = !cell.ledger.value_changed;
             cell.is_index()
                 || cell.node.as_ref().map_or(is_sent, |node| match node.stuck {
@@ -52,7 +52,7 @@ impl Graph {
         view.triggers().prefixes().all(|prefix| {
             let span = Span::of(&IdRange::under(prefix.clone()));
             let members = self.members.range::<str, _>(span.bounds()).map(|(_, ix)| *ix);
-            let removed = self.removed.range::<str, _>(span.bounds()).filter_map(|id| view.cache.find(id));
+            let removed = self.removed.range::<str, _>(span.bounds()).filter_map(|id| view.cache().find(id));
             members.chain(removed).all(is_told)
         })
     }
@@ -70,7 +70,7 @@ impl Graph {
     /// Whether commits may be held back for values that have all been computed.
     pub fn commits_await_only_a_wave(&self, view: &View) -> bool {
         let is_at_rest = |ix: &CellIx| {
-            view.cache[*ix].node.as_ref().is_none_or(|it| it.stuck || it.status == Status::Clean)
+            view.cache()[*ix].node.as_ref().is_none_or(|it| it.stuck || it.status == Status::Clean)
         };
         self.followers.are_awaited
             && (self.dirty_count == 0
@@ -92,8 +92,8 @@ impl Graph {
     }
 
     pub fn bear_on_followed(&self, view: &View, writes: &[Write]) -> bool {
-        let readers = downstream(&view.cache, writes.iter().map(|write| &write.id), |_| {});
-        readers.iter().any(|ix| view.triggers().follow(&view.cache[*ix].id))
+        let readers = downstream(view.cache(), writes.iter().map(|write| &write.id), |_| {});
+        readers.iter().any(|ix| view.triggers().follow(&view.cache()[*ix].id))
     }
 
     /// Its inputs changed between its evaluation and the cut. Only a dirty node counts as stale.
@@ -103,14 +103,14 @@ impl Graph {
             return;
         }
         self.mark(view, ix, Status::Dirty, None);
-        let is_followed = view.triggers().follow(&view.cache[ix].id);
+        let is_followed = view.triggers().follow(&view.cache()[ix].id);
         let node = view.node(ix);
         node.missed_waves = node.missed_waves.saturating_add(is_followed.into());
     }
 
     /// The node is clean or stuck. If it was the last followed one, a wave must say so.
     pub(super) fn on_node_at_rest(&mut self, view: &mut View, ix: CellIx) {
-        if !self.followers.are_said_current && view.triggers().follow(&view.cache[ix].id) {
+        if !self.followers.are_said_current && view.triggers().follow(&view.cache()[ix].id) {
             self.list_unsent(view, ix);
         }
     }
@@ -119,8 +119,8 @@ impl Graph {
 impl Deriver<'_> {
     /// The followed values that a long outage holds up count as stuck, so that no write waits for them. Their jobs go on waiting.
     pub fn go_on_without_followed(&mut self, now: Millis, want: &Want) {
-        if !self.view.triggers().is_empty() && self.view.loader.has_long_failed(want) {
-            self.count_followed_as_stuck(now, self.view.loader.waiters(want).to_vec());
+        if !self.view.triggers().is_empty() && self.view.loader().has_long_failed(want) {
+            self.count_followed_as_stuck(now, self.view.loader().waiters(want).to_vec());
         }
     }
 

@@ -34,19 +34,19 @@ impl View {
         value: DerivedValue,
         inputs: &mut Edges,
     ) -> DerivedValue {
-        let (id, length) = (&self.cache[ix].id, value.as_ref().map_err(Box::clone)?.byte_len());
+        let (id, length) = (&self.cache()[ix].id, value.as_ref().map_err(Box::clone)?.byte_len());
         if self.is_too_large(cx, id, length) {
             inputs.push(Edge::Range(Arc::new(IdRange::under(TRIGGERS))));
             return Err(too_many_triggers("value"));
         }
-        if let Some(node) = self.cache.node(ix) {
+        if let Some(node) = self.cache_mut().node(ix) {
             node.longest = node.longest.max(length as u32);
         }
         value
     }
 
     fn is_too_large(&self, cx: &Context, id: &DocId, length: usize) -> bool {
-        self.triggers().audience(id).weight_of_value(&self.lease.name, id, length) > cx.config.trigger_bytes
+        self.triggers().audience(id).weight_of_value(&self.lease().name, id, length) > cx.config.trigger_bytes
     }
 }
 
@@ -62,10 +62,10 @@ impl Deriver<'_> {
         for prefix in prefixes {
             let members = self.graph.members().range::<str, _>(Span::of(&IdRange::under(prefix)).bounds());
             for ix in Vec::from_iter(members.map(|(_, ix)| *ix)) {
-                let cell = &self.view.cache[ix];
+                let cell = &self.view.cache()[ix];
                 let longest = cell.node.as_ref().map_or(0, |node| node.longest as usize);
                 if longest > 0 && self.view.is_too_large(cx, &cell.id, longest) {
-                    self.view.cache.node(ix).into_iter().for_each(|node| node.longest = 0);
+                    self.view.cache_mut().node(ix).into_iter().for_each(|node| node.longest = 0);
                     self.make_dirty(ix);
                     has_doubts = true;
                 }

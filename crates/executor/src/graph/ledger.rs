@@ -78,19 +78,19 @@ impl Graph {
 
     /// It may have changed and changed back.
     fn drop_unchanged_value(&mut self, view: &mut View, ix: CellIx) {
-        let cell = &mut view.cache[ix];
+        let cell = &mut view.cache_mut()[ix];
         if (matches!(cell.pending(), Some(Some(_))) || cell.id.is_index_row())
             && cell.pending() == cell.stored()
         {
             cell.ledger.value_changed = false;
             self.newborn.if_used(|it| it.forget(&cell.id));
-            view.cache.set_pending(ix, None);
+            view.cache_mut().set_pending(ix, None);
         }
     }
 
     /// An index's entries commit together. Its notes of what is left to do are like marks.
     fn row_update(&mut self, view: &mut View, ix: CellIx, part: &mut DerivedPart) -> Option<DerivedUpdate> {
-        let cell = &mut view.cache[ix];
+        let cell = &mut view.cache_mut()[ix];
         if cell.pending().is_some() && cell.id.is_note_of_index() && !part.fits_mark(cell.id.size()) {
             part.lacks_marks = true;
             self.keep_listed(ix, 0);
@@ -101,9 +101,9 @@ impl Graph {
     }
 
     fn removal(&mut self, view: &mut View, ix: CellIx, part: &mut DerivedPart) -> Option<DerivedUpdate> {
-        let id = view.cache[ix].id.clone();
-        if std::mem::take(&mut view.cache[ix].ledger).stored == StoredNode::Missing {
-            view.cache.set_pending(ix, None);
+        let id = view.cache()[ix].id.clone();
+        if std::mem::take(&mut view.cache_mut()[ix].ledger).stored == StoredNode::Missing {
+            view.cache_mut().set_pending(ix, None);
             self.removed.remove(&id);
             return None;
         }
@@ -114,7 +114,7 @@ impl Graph {
     /// For what is right, but does not fit this wave.
     fn postponement(&mut self, view: &mut View, ix: CellIx, part: &mut DerivedPart) -> Option<DerivedUpdate> {
         part.stale_count += u64::from(view.status_of(ix) != Status::Dirty);
-        self.keep_listed(ix, view.cache[ix].pending().map_or(0, Size::size));
+        self.keep_listed(ix, view.cache()[ix].pending().map_or(0, Size::size));
         self.stale_mark(view, ix, part)
     }
 
@@ -124,8 +124,8 @@ impl Graph {
         mark!("a wave leaves out a value that is out of date");
         self.on_value_withheld(view, ix);
         let update = self.stale_mark(view, ix, part);
-        if view.cache[ix].ledger.stored >= self.mark_for(view, ix) {
-            view.cache[ix].ledger.listed = false;
+        if view.cache()[ix].ledger.stored >= self.mark_for(view, ix) {
+            view.cache_mut()[ix].ledger.listed = false;
         } else {
             self.keep_listed(ix, 0);
         }
@@ -138,12 +138,12 @@ impl Graph {
     }
 
     fn mark_for(&self, view: &View, ix: CellIx) -> StoredNode {
-        let is_stuck = view.cache[ix].node.as_ref().is_some_and(|node| node.stuck);
+        let is_stuck = view.cache()[ix].node.as_ref().is_some_and(|node| node.stuck);
         if is_stuck && view.is_followed(ix) { StoredNode::Stuck } else { StoredNode::Stale }
     }
 
     fn stale_mark(&self, view: &mut View, ix: CellIx, part: &mut DerivedPart) -> Option<DerivedUpdate> {
-        let (wanted, cell) = (self.mark_for(view, ix), &mut view.cache[ix]);
+        let (wanted, cell) = (self.mark_for(view, ix), &mut view.cache_mut()[ix]);
         if cell.ledger.stored >= wanted {
             return None;
         }
@@ -170,7 +170,7 @@ impl Graph {
         undo: &[(CellIx, Ledger)],
         seq: Seq,
     ) {
-        self.builds.if_used(|it| it.commit(&mut view.cache, &updates[undo.len()..], seq));
+        self.builds.if_used(|it| it.commit(view.cache_mut(), &updates[undo.len()..], seq));
         for (update, &(ix, _)) in updates.iter().zip(undo) {
             let value = match update {
                 DerivedUpdate::Set { id, value: Some(value), .. } => {
@@ -186,9 +186,9 @@ impl Graph {
                     continue;
                 }
             };
-            view.cache.set_stored(ix, value, seq);
-            if !view.cache[ix].ledger.value_changed {
-                view.cache.set_pending(ix, None);
+            view.cache_mut().set_stored(ix, value, seq);
+            if !view.cache()[ix].ledger.value_changed {
+                view.cache_mut().set_pending(ix, None);
             }
         }
     }
@@ -204,13 +204,13 @@ impl Graph {
         self.rows.bytes += bytes;
         self.unsent_bytes += bytes;
         for (ix, before) in undo {
-            let ledger = &mut view.cache[ix].ledger;
+            let ledger = &mut view.cache_mut()[ix].ledger;
             (ledger.stored, ledger.stored_bytes) = (before.stored, before.stored_bytes);
             ledger.value_changed |= before.value_changed;
             ledger.inputs_changed |= before.inputs_changed;
             ledger.hops = nearest(ledger.hops, before.hops);
             self.list_unsent(view, ix);
-            let cell = &view.cache[ix];
+            let cell = &view.cache()[ix];
             if cell.id.is_index_row() {
                 let bytes = cell.id.size() + cell.pending().map_or(0, Size::size);
                 self.rows.bytes += bytes;
@@ -219,7 +219,7 @@ impl Graph {
         }
         for (id, lines) in logs {
             let Some(&ix) = self.members.get(id) else { continue };
-            if let Some(node) = view.cache.node(ix).filter(|node| node.logs.is_empty()) {
+            if let Some(node) = view.cache_mut().node(ix).filter(|node| node.logs.is_empty()) {
                 node.logs = lines.clone();
                 self.list_unsent(view, ix);
             }
@@ -242,8 +242,8 @@ impl Graph {
         let early = self.first_values_ahead_of_their_inputs(view);
         for ix in std::mem::take(&mut self.unsent) {
             self.drop_unchanged_value(view, ix);
-            let (before, logs) = (view.cache[ix].ledger, part.logs.len());
-            let update = if view.cache[ix].id.is_index_row() {
+            let (before, logs) = (view.cache()[ix].ledger, part.logs.len());
+            let update = if view.cache()[ix].id.is_index_row() {
                 self.row_update(view, ix, &mut part)
             } else {
                 let max_bytes = max_bytes + if awaited.contains(&ix) { for_awaited } else { 0 };
@@ -260,7 +260,7 @@ impl Graph {
                 part.undo.push((ix, before));
             }
         }
-        self.builds.if_used(|it| part.updates.append(&mut it.take_rows(&view.cache)));
+        self.builds.if_used(|it| part.updates.append(&mut it.take_rows(view.cache())));
         part.stale_count = if part.lacks_marks { ALL_STALE } else { part.stale_count + self.dirty_count };
         part.followed_are_current = part.stale_count == 0 || self.followed_are_current(view);
         let was_all_stale = std::mem::replace(&mut self.is_said_all_stale, part.stale_count == ALL_STALE);
@@ -278,7 +278,7 @@ impl Graph {
         part: &mut DerivedPart,
         max_bytes: usize,
     ) -> Option<DerivedUpdate> {
-        let cell = &view.cache[ix];
+        let cell = &view.cache()[ix];
         let ledger = cell.ledger;
         let is_within_limits =
             part.bytes < max_bytes && part.items > 0 && (part.values > 0 || !ledger.value_changed);
@@ -310,11 +310,11 @@ impl Graph {
         part: &mut DerivedPart,
         max_bytes: usize,
     ) -> Option<DerivedUpdate> {
-        if !(view.cache[ix].ledger.inputs_changed && part.bytes < max_bytes && part.items > 0) {
+        if !(view.cache()[ix].ledger.inputs_changed && part.bytes < max_bytes && part.items > 0) {
             return self.postponement(view, ix, part);
         }
         let node = Some(view.sent_node(ix, true, part));
-        let (id, ledger) = (view.cache[ix].id.clone(), &mut view.cache[ix].ledger);
+        let (id, ledger) = (view.cache()[ix].id.clone(), &mut view.cache_mut()[ix].ledger);
         (ledger.stored, ledger.inputs_changed) = (ledger.stored.max(StoredNode::Stale), false);
         part.bytes += id.size();
         // The node carries the mark.
@@ -325,8 +325,8 @@ impl Graph {
     fn update(&self, view: &mut View, ix: CellIx, part: &mut DerivedPart) -> Option<DerivedUpdate> {
         let stale = view.status_of(ix) == Status::Dirty;
         let stored =
-            if stale { view.cache[ix].ledger.stored.max(StoredNode::Stale) } else { StoredNode::Fresh };
-        let cell = &mut view.cache[ix];
+            if stale { view.cache()[ix].ledger.stored.max(StoredNode::Stale) } else { StoredNode::Fresh };
+        let cell = &mut view.cache_mut()[ix];
         let before = cell.ledger;
         cell.ledger = Ledger { stored, stored_bytes: before.stored_bytes, ..Ledger::default() };
         let id = cell.id.clone();
@@ -347,7 +347,7 @@ impl Graph {
         let node = (before.inputs_changed || mark_changed).then(|| view.sent_node(ix, stale, part));
         part.bytes += id.size() + value.size();
         let is_initial =
-            value.is_some() && self.newborn.used().is_some_and(|it| it.vouches_for(ix, &view.cache));
+            value.is_some() && self.newborn.used().is_some_and(|it| it.vouches_for(ix, view.cache()));
         Some(DerivedUpdate::Set { id, value, node, hops: before.hops.unwrap_or_default(), is_initial })
     }
 }
@@ -356,9 +356,9 @@ impl View {
     /// A clean node's value is its function's over the view, which is what the wave commits.
     fn assert_is_current(&self, ix: CellIx) {
         let is_clean = |edge: &Edge| !matches!(edge, Edge::Cell(ix) if self.status_of(*ix) != Status::Clean);
-        let node = self.cache[ix].node.as_ref().filter(|node| node.status == Status::Clean);
-        let id = &self.cache[ix].id;
-        assert!(node.is_some(), "the value of {id} in a wave of {} is current", self.lease.name);
+        let node = self.cache()[ix].node.as_ref().filter(|node| node.status == Status::Clean);
+        let id = &self.cache()[ix].id;
+        assert!(node.is_some(), "the value of {id} in a wave of {} is current", self.lease().name);
         debug_assert!(
             node.is_some_and(|node| node.inputs.iter().all(is_clean)),
             "so are those that {id} read"
@@ -366,13 +366,13 @@ impl View {
     }
 
     fn sent_node(&mut self, ix: CellIx, stale: bool, part: &mut DerivedPart) -> GraphNode {
-        let edges = self.cache[ix].node.iter().flat_map(|node| &node.inputs);
+        let edges = self.cache()[ix].node.iter().flat_map(|node| &node.inputs);
         let input_of = |edge: &Edge| match edge {
-            Edge::Cell(ix) => Input::Doc(self.cache[*ix].id.clone()),
+            Edge::Cell(ix) => Input::Doc(self.cache()[*ix].id.clone()),
             Edge::Range(range) => Input::Range(Box::new((**range).clone())),
         };
         let inputs: Vec<_> = edges.map(input_of).collect();
-        self.cache[ix].ledger.stored_bytes = inputs.size() as u32;
+        self.cache_mut()[ix].ledger.stored_bytes = inputs.size() as u32;
         part.bytes += inputs.size();
         GraphNode { inputs, stale }
     }

@@ -38,13 +38,13 @@ impl Deriver<'_> {
     /// For cells in the order of their ids.
     pub fn disturb_cells(&mut self, cells: &[CellIx], cause: Cause) {
         // Only these go by ids.
-        let cache = &self.view.cache;
+        let cache = self.view.cache();
         let named = if self.watches.is_used() || cache.has_range_readers() { cells } else { &[] };
         self.tell_all(&Vec::from_iter(named.iter().map(|ix| cache[*ix].id.clone())), cells, cause);
     }
 
     fn disturb_sorted(&mut self, ids: &[DocId], cause: Cause) {
-        let cells: SmallVec<[_; 4]> = ids.iter().filter_map(|id| self.view.cache.find(id)).collect();
+        let cells: SmallVec<[_; 4]> = ids.iter().filter_map(|id| self.view.cache().find(id)).collect();
         self.tell_all(ids, &cells, cause);
     }
 
@@ -52,14 +52,14 @@ impl Deriver<'_> {
         self.watches.if_used(|watches| ids.iter().for_each(|id| watches.on_change(self.view, id)));
         let mut readers = Disturbed::new();
         for &ix in cells {
-            self.view.cache[ix].readers().for_each(|reader| readers.push((reader, Status::Dirty)));
+            self.view.cache()[ix].readers().for_each(|reader| readers.push((reader, Status::Dirty)));
         }
-        if self.view.cache.has_range_readers() {
-            readers.extend(self.view.cache.range_readers_of_all(ids).map(|reader| (reader, Status::Dirty)));
+        if self.view.cache().has_range_readers() {
+            readers.extend(self.view.cache().range_readers_of_all(ids).map(|reader| (reader, Status::Dirty)));
         }
         for &(reader, _) in &readers {
             if let Reader::Node(ix) = reader
-                && self.view.cache[ix].is_index()
+                && self.view.cache()[ix].is_index()
             {
                 self.note_writes(ix, ids);
             }
@@ -80,7 +80,7 @@ impl Deriver<'_> {
             crate::testing::note_visit();
             match reader {
                 Reader::Node(ix) if self.graph.mark(self.view, ix, status, hops) == Status::Clean => {
-                    readers.extend(self.view.cache[ix].readers().map(|reader| (reader, Status::Suspect)));
+                    readers.extend(self.view.cache()[ix].readers().map(|reader| (reader, Status::Suspect)));
                     self.view.fetch_old_value(ix);
                 }
                 Reader::Node(_) => {}
@@ -96,7 +96,7 @@ impl Deriver<'_> {
                 if self.scheduler.get(id).and_then(Job::rerun_due).is_some() => {}
             (Reader::Job(id), _) => self.scheduler.lose(self.view, id, cause),
             // It catches up unasked.
-            (Reader::TopicsOf(node), Status::Suspect) if self.view.cache[node].is_index() => {}
+            (Reader::TopicsOf(node), Status::Suspect) if self.view.cache()[node].is_index() => {}
             (Reader::TopicsOf(node), Status::Suspect) => self.watches.ask_about(node, 1),
             (Reader::TopicsOf(node), _) => self.watches.drop_readers_of(self.view, node),
             (Reader::Node(_), _) => unreachable!("the graph marks its own"),
@@ -108,7 +108,7 @@ impl Deriver<'_> {
         while let Some(ix) =
             if deferred { &mut self.graph.deferred } else { &mut self.graph.outdated }.pop_front()
         {
-            let Some(node) = self.view.cache.node(ix) else { continue };
+            let Some(node) = self.view.cache_mut().node(ix) else { continue };
             node.queued = false;
             if node.status != Status::Clean && node.job.is_none() && !node.awaits_retry {
                 let job = self.start_deriving(ix, open_runs);
@@ -126,7 +126,7 @@ impl Deriver<'_> {
         self.view.node(ix).job = Some(job);
         let party = Party::of(&self.view.node(ix).program);
         self.scheduler[job].work_for(party, self.view.who_wants(ix));
-        if self.view.cache[ix].is_index() {
+        if self.view.cache()[ix].is_index() {
             let runs = open_runs.min(MOST_BATCH.into()) as u16;
             self.scheduler[job].allow_quick_loads(QUICK_LOADS_PER_RUN * runs);
         }
@@ -142,10 +142,10 @@ impl Deriver<'_> {
         self.view.node(ix).logs = logs;
         self.graph.list_unsent(self.view, ix);
         let hops = self.view.node(ix).hops;
-        let changed = self.view.cache[ix].visible() != Some(&value);
+        let changed = self.view.cache()[ix].visible() != Some(&value);
         // A reader in the same cycle got that error without reading it, so an equal value says nothing.
         if changed || value.as_ref() == Some(&*CYCLE) {
-            for reader in self.view.cache[ix].readers().collect::<SmallVec<[_; 2]>>() {
+            for reader in self.view.cache()[ix].readers().collect::<SmallVec<[_; 2]>>() {
                 match reader {
                     Reader::Node(reader) => _ = self.graph.mark(self.view, reader, Status::Dirty, hops),
                     _ => {
@@ -156,8 +156,8 @@ impl Deriver<'_> {
         }
         if changed {
             self.graph.unsent_bytes += value.size();
-            self.view.cache.set_pending(ix, Some(value));
-            let ledger = &mut self.view.cache[ix].ledger;
+            self.view.cache_mut().set_pending(ix, Some(value));
+            let ledger = &mut self.view.cache_mut()[ix].ledger;
             (ledger.value_changed, ledger.hops) = (true, nearest(ledger.hops, hops));
         }
     }
@@ -168,7 +168,7 @@ impl Deriver<'_> {
         let (was, was_waiting) = (std::mem::take(&mut node.status), std::mem::take(&mut node.awaits_retry));
         if was == Status::Dirty {
             self.graph.dirty_count -= 1;
-            self.graph.dirty_indexes -= usize::from(self.view.cache[ix].is_index());
+            self.graph.dirty_indexes -= usize::from(self.view.cache()[ix].is_index());
         }
         self.graph.on_node_at_rest(self.view, ix);
         if was_waiting {
@@ -185,10 +185,10 @@ impl Deriver<'_> {
 
     pub fn mark_stuck(&mut self, ix: CellIx, now: Millis) {
         // A suspect node has no stale mark of its own.
-        if self.view.status_of(ix) == Status::Suspect && !self.view.cache[ix].is_index() {
+        if self.view.status_of(ix) == Status::Suspect && !self.view.cache()[ix].is_index() {
             self.graph.mark(self.view, ix, Status::Dirty, None);
         }
-        if self.view.cache[ix].ledger.stored != StoredNode::Stuck && self.view.is_followed(ix) {
+        if self.view.cache()[ix].ledger.stored != StoredNode::Stuck && self.view.is_followed(ix) {
             self.graph.list_unsent(self.view, ix);
         }
         let node = self.view.node(ix);
@@ -201,7 +201,7 @@ impl Deriver<'_> {
 
     /// A node that is not marked stale should have a stored value, but can be made to have one.
     pub fn recompute_if_missing(&mut self, ix: CellIx) {
-        if self.view.cache[ix].node.is_some() && self.view.cache[ix].visible() == Some(&None) {
+        if self.view.cache()[ix].node.is_some() && self.view.cache()[ix].visible() == Some(&None) {
             self.make_dirty(ix);
         }
     }
@@ -211,8 +211,8 @@ impl Deriver<'_> {
     pub fn spread_stored_marks(&mut self) {
         let members = self.graph.members.values().copied();
         let stale: Vec<_> =
-            members.filter(|ix| self.view.cache[*ix].ledger.stored == StoredNode::Stale).collect();
-        stale.iter().for_each(|ix| self.view.cache.set_pending(*ix, Some(None)));
+            members.filter(|ix| self.view.cache()[*ix].ledger.stored == StoredNode::Stale).collect();
+        stale.iter().for_each(|ix| self.view.cache_mut().set_pending(*ix, Some(None)));
         stale.into_iter().for_each(|ix| self.make_dirty(ix));
     }
 
@@ -220,7 +220,7 @@ impl Deriver<'_> {
     pub fn recompute_all(&mut self) {
         self.graph.newborn = Default::default();
         for ix in Vec::from_iter(self.graph.members.values().copied()) {
-            if self.view.cache[ix].is_index() { self.scan_again(ix) } else { self.make_dirty(ix) }
+            if self.view.cache()[ix].is_index() { self.scan_again(ix) } else { self.make_dirty(ix) }
         }
     }
 }

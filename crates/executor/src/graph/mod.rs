@@ -141,7 +141,8 @@ impl Graph {
     /// Whether commits may be held back for the next of them.
     pub fn next_outdated_is_awaited(&self, view: &mut View) -> bool {
         self.outdated.front().is_some_and(|ix| {
-            view.cache.node(*ix).is_some() && self.followers.may_hold_commits_for(view, &view.cache[*ix].id)
+            view.cache_mut().node(*ix).is_some()
+                && self.followers.may_hold_commits_for(view, &view.cache()[*ix].id)
         })
     }
 
@@ -163,7 +164,7 @@ impl Graph {
         }
         if status == Status::Dirty && was != Status::Dirty {
             self.dirty_count += 1;
-            self.dirty_indexes += usize::from(view.cache[ix].is_index());
+            self.dirty_indexes += usize::from(view.cache()[ix].is_index());
             self.list_unsent(view, ix);
         }
         was
@@ -178,7 +179,7 @@ impl Graph {
         let node = view.node(ix);
         node.awaits_retry = false;
         if !std::mem::replace(&mut node.queued, true) {
-            match self.followers.may_hold_commits_for(view, &view.cache[ix].id) {
+            match self.followers.may_hold_commits_for(view, &view.cache()[ix].id) {
                 true => self.outdated.push_front(ix),
                 false => self.outdated.push_back(ix),
             }
@@ -186,7 +187,7 @@ impl Graph {
     }
 
     fn list_unsent(&mut self, view: &mut View, ix: CellIx) {
-        if !std::mem::replace(&mut view.cache[ix].ledger.listed, true) {
+        if !std::mem::replace(&mut view.cache_mut()[ix].ledger.listed, true) {
             self.unsent.push(ix);
         }
     }
@@ -196,20 +197,20 @@ impl Graph {
             return;
         }
         let old = std::mem::take(&mut view.node(ix).inputs);
-        old.iter().for_each(|edge| view.cache.unlink(edge, Reader::Node(ix)));
+        old.iter().for_each(|edge| view.cache_mut().unlink(edge, Reader::Node(ix)));
         for edge in inputs {
-            view.cache.link(edge, Reader::Node(ix));
+            view.cache_mut().link(edge, Reader::Node(ix));
         }
         self.unsent_bytes += inputs.len() * size_of::<Input>();
         self.version += 1;
         view.node(ix).inputs = inputs.into();
-        view.cache[ix].ledger.inputs_changed = true;
+        view.cache_mut()[ix].ledger.inputs_changed = true;
     }
 
     /// They count as stuck meanwhile. Otherwise those that take longer than the pause between tries would never all be at rest.
     pub fn probe_stuck_nodes(&mut self, view: &mut View) {
         self.retry_at = None;
-        self.stuck.retain(|ix| view.cache.node(*ix).is_some_and(|node| node.stuck));
+        self.stuck.retain(|ix| view.cache_mut().node(*ix).is_some_and(|node| node.stuck));
         self.stuck_retries += u32::from(!self.stuck.is_empty());
         self.stuck.clone().into_iter().for_each(|ix| self.enqueue(view, ix));
     }
@@ -221,32 +222,32 @@ impl Graph {
     }
 
     pub fn restore_node(&mut self, view: &mut View, id: &DocId, stored: GraphNode) {
-        let ix = view.cache.intern(id);
-        view.cache[ix].ledger.stored_bytes = stored.inputs.size() as u32;
+        let ix = view.cache_mut().intern(id);
+        view.cache_mut()[ix].ledger.stored_bytes = stored.inputs.size() as u32;
         let edge_of = |input| match input {
-            Input::Doc(id) => Edge::Cell(view.cache.intern(&id)),
+            Input::Doc(id) => Edge::Cell(view.cache_mut().intern(&id)),
             Input::Range(range) => Edge::Range(Arc::from(range)),
         };
         let inputs: SmallVec<_> = stored.inputs.into_iter().map(edge_of).collect();
         for edge in &inputs {
-            view.cache.link(edge, Reader::Node(ix));
+            view.cache_mut().link(edge, Reader::Node(ix));
         }
         self.members.insert(id.clone(), ix);
         // The graph does not tell how long the stored value is.
         let longest = if id.is_index() { 0 } else { limits::DOC_BYTES as u32 };
-        let cell = &mut view.cache[ix];
+        let cell = &mut view.cache_mut()[ix];
         let node = cell.node.insert(new_node(id));
         (node.inputs, node.longest) = (inputs, longest);
         cell.ledger.stored = if stored.stale { StoredNode::Stale } else { StoredNode::Fresh };
         if id.is_index() {
             // It has no value to load.
-            view.cache.set_pending(ix, Some(None));
+            view.cache_mut().set_pending(ix, Some(None));
         }
     }
 
     fn forget_value(&mut self, view: &mut View, ix: CellIx) {
-        view.cache.set_pending(ix, Some(None));
-        let ledger = &mut view.cache[ix].ledger;
+        view.cache_mut().set_pending(ix, Some(None));
+        let ledger = &mut view.cache_mut()[ix].ledger;
         (ledger.value_changed, ledger.inputs_changed) = (true, true);
         self.list_unsent(view, ix);
     }

@@ -31,20 +31,20 @@ impl Graph {
         if !self.newborn.relies_on_notes() {
             return HashSet::default();
         }
-        let unsent = self.unsent.iter().filter(|ix| view.cache[**ix].ledger.inputs_changed);
-        let mut values = downstream(&view.cache, unsent.clone().map(|ix| &view.cache[*ix].id), |_| {});
+        let unsent = self.unsent.iter().filter(|ix| view.cache()[**ix].ledger.inputs_changed);
+        let mut values = downstream(view.cache(), unsent.clone().map(|ix| &view.cache()[*ix].id), |_| {});
         values.extend(unsent);
         values.retain(|ix| {
             view.status_of(*ix) == Status::Clean
-                && view.cache[*ix].ledger.value_changed
-                && self.newborn.vouches_for(*ix, &view.cache)
+                && view.cache()[*ix].ledger.value_changed
+                && self.newborn.vouches_for(*ix, view.cache())
         });
         values
     }
 
     /// A space that is opening has taken all values that the change rows name for new.
     pub fn forget_stored_newborn(&mut self, view: &View) {
-        let is_new = |ix: &CellIx| view.cache[*ix].ledger.stored == StoredNode::Missing;
+        let is_new = |ix: &CellIx| view.cache()[*ix].ledger.stored == StoredNode::Missing;
         let old = self.newborn.values.keys().filter(|id| !self.members.get(*id).is_some_and(is_new));
         Vec::from_iter(old.cloned()).iter().for_each(|id| self.newborn.forget(id));
     }

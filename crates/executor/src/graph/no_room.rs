@@ -66,7 +66,7 @@ impl Graph {
         id: JobId,
         value: &DerivedValue,
     ) -> bool {
-        let (job, cache) = (&scheduler[id], &view.cache);
+        let (job, cache) = (&scheduler[id], view.cache());
         let Task::Derive(ix) = *job.task() else { return false };
         if !self.may_not_grow(view, cx.now, ix) {
             return false;

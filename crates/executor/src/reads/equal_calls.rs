@@ -59,9 +59,9 @@ impl Reads {
         for other in Vec::from_iter(waiting.take(READS_COPIED / job.attempt().reads.len().max(1))) {
             mark!("a call takes the result of an equal one");
             scheduler.spoil(view, other);
-            let result = result.get_or_insert_with(|| LastResult::of(scheduler[id].attempt(), &view.cache));
+            let result = result.get_or_insert_with(|| LastResult::of(scheduler[id].attempt(), view.cache()));
             let job = &mut scheduler[other];
-            job.adopt_attempt(result.lend(&mut view.cache, Reader::Job(other)));
+            job.adopt_attempt(result.lend(view.cache_mut(), Reader::Job(other)));
             if *job.wait() != Wait::Wave {
                 scheduler.wake(other, false);
             }

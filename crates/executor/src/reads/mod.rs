@@ -133,7 +133,7 @@ impl Reads {
         let is_void =
             |riding: &mut Riding| touched.is_none_or(|touched| riding.footprint.is_touched(touched));
         for riding in self.riding.extract_if(.., is_void).collect::<Vec<_>>() {
-            riding.footprint.release(&mut view.cache);
+            riding.footprint.release(view.cache_mut());
             mark!("a riding read is withdrawn");
             self.start_query(
                 view,
@@ -231,7 +231,7 @@ impl Answerer<'_> {
         let reads = if is_read && !removed.is_empty() { &job.attempt().reads[..] } else { &[] };
         reads.iter().flat_map(|edge| {
             let (cell, range) = match edge {
-                Edge::Cell(ix) => (removed.get(&self.view.cache[*ix].id), None),
+                Edge::Cell(ix) => (removed.get(&self.view.cache()[*ix].id), None),
                 Edge::Range(range) => (
                     None,
                     range.prefix.starts_with('@').then(|| removed.range::<str, _>(Span::of(range).bounds())),
@@ -277,11 +277,11 @@ impl Answerer<'_> {
     }
 
     fn version_of(&self, id: &DocId) -> Seq {
-        let ix = self.view.cache.find(id);
+        let ix = self.view.cache().find(id);
         if ix.is_some_and(|ix| self.is_refused_value(ix)) {
             return self.view.seq();
         }
-        let cell = ix.map(|ix| &self.view.cache[ix]);
+        let cell = ix.map(|ix| &self.view.cache()[ix]);
         cell.filter(|cell| cell.pending().is_none()).map_or(UNCOMMITTED, |cell| cell.version())
     }
 
@@ -298,10 +298,9 @@ impl Answerer<'_> {
             let docs = self.evaluate_query(cx, id).map_err(|lacks| blocked.push((id, lacks)));
             let Ok(Some(docs)) = docs else { continue };
             let is_postponed = |id: &DocId| {
-                self.view
-                    .cache
-                    .find(id)
-                    .is_some_and(|ix| self.view.cache[ix].ledger.value_changed && !self.is_refused_value(ix))
+                self.view.cache().find(id).is_some_and(|ix| {
+                    self.view.cache()[ix].ledger.value_changed && !self.is_refused_value(ix)
+                })
             };
             if docs.docs.iter().map(|(id, _)| id).chain(self.removals_seen(id)).any(is_postponed) {
                 mark!("a read waits for a value that did not fit in the wave");
@@ -315,7 +314,7 @@ impl Answerer<'_> {
             }
             let attempt = self.scheduler[id].attempt_mut();
             let (footprint, has_read_user) =
-                (attempt.take_footprint(&mut self.view.cache), attempt.has_read_user);
+                (attempt.take_footprint(self.view.cache_mut()), attempt.has_read_user);
             let (query, losses) = self.reads.take_query(self.view, self.scheduler, id);
             mark!("a read rides with a wave");
             self.reads.riding.push(Riding { query, docs, footprint, losses, has_read_user });
@@ -326,7 +325,7 @@ impl Answerer<'_> {
     pub fn answer_riding_queries(&mut self, cx: &mut Context, seq: Seq) {
         for Riding { query, mut docs, footprint, has_read_user, .. } in std::mem::take(&mut self.reads.riding)
         {
-            footprint.release(&mut self.view.cache);
+            footprint.release(self.view.cache_mut());
             docs.seq = seq;
             docs.docs
                 .iter_mut()

@@ -107,7 +107,7 @@ impl Scheduler {
         if !cx.is_short_of_memory() {
             return;
         }
-        let waiters = view.loader.waiters(failed).to_vec();
+        let waiters = view.loader().waiters(failed).to_vec();
         for id in self.jobs_behind(waiters) {
             if self.get(id).is_some_and(|job| job.owner(id) == id && job.holding.times_stalled == 0) {
                 self.set_aside_as_stalled(view, id, Some(failed));
@@ -128,7 +128,7 @@ impl Scheduler {
         let wants = if let Wait::Loads { wants, .. } = &self[id].wait { &wants[..] } else { &[] };
         // A load that nobody holds is called off, and with the last of them its wait would end.
         let awaited = failed.filter(|want| wants.contains(want));
-        let awaited = awaited.or_else(|| wants.iter().find(|want| view.loader.is_pending(want))).cloned();
+        let awaited = awaited.or_else(|| wants.iter().find(|want| view.loader().is_pending(want))).cloned();
         self.set_aside(view, id);
         let holding = &mut self[id].holding;
         (holding.place, holding.is_stalled) = (None, true);

@@ -14,14 +14,14 @@ impl Scheduler {
         match &job.wait {
             Wait::Nothing | Wait::Wave | Wait::Rest(_) => None,
             Wait::Loads { wants, left } => {
-                let want = wants.iter().find(|want| view.loader.is_pending(want))?;
+                let want = wants.iter().find(|want| view.loader().is_pending(want))?;
                 let more = if *left > 1 { format!(" and {} more", left - 1) } else { String::new() };
                 Some(format!("the load of {}{more}", view.describe_load(want)))
             }
             Wait::Job(other) => Some(match self.get(*other)?.task {
                 Task::Derive(cell) | Task::Private { cell, .. } => {
-                    let kind = if view.cache[cell].is_index() { "index" } else { "derived value" };
-                    format!("the {kind} {:?}", view.cache[cell].id)
+                    let kind = if view.cache()[cell].is_index() { "index" } else { "derived value" };
+                    format!("the {kind} {:?}", view.cache()[cell].id)
                 }
                 Task::Handle(_) | Task::Answer(_) => "a run that its writes kept from finishing".to_owned(),
             }),
@@ -38,7 +38,7 @@ impl Scheduler {
                 _ => None,
             });
         let load = |want| format!("the load of {}", view.describe_load(want));
-        let unfetched = view.loader.failing().filter_map(|want| match want {
+        let unfetched = view.loader().failing().filter_map(|want| match want {
             Want::Events { program, .. } => Some((program.clone(), load(want))),
             _ => None,
         });
@@ -46,7 +46,7 @@ impl Scheduler {
             |want: &&Want| matches!(want, Want::Programs { .. } | Want::Graph { .. } | Want::Backlog { .. });
         let held = self.queue.held().map(|program| (program.clone(), "spare capacity".into()));
         Waits {
-            others: view.loader.failing().find(holds_up_all).map(load),
+            others: view.loader().failing().find(holds_up_all).map(load),
             programs: programs.chain(unfetched).chain(held).take(ENTRIES).collect(),
             targets: Vec::new(),
         }

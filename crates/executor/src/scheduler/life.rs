@@ -56,7 +56,7 @@ impl Scheduler {
     /// Keeps a cell until the job ends.
     pub fn hold(&mut self, view: &mut View, id: JobId, ix: CellIx) {
         if self[id].held_cells.insert(ix) {
-            view.cache.pin(ix);
+            view.cache_mut().pin(ix);
         }
     }
 
@@ -147,11 +147,11 @@ impl Scheduler {
         job.to_index.clear();
         (job.spoiled, job.slices) = (true, 0);
         for edge in &attempt.reads {
-            view.cache.unlink(edge, Reader::Job(id));
+            view.cache_mut().unlink(edge, Reader::Job(id));
             if let Edge::Cell(ix) = edge
                 && !job.held_cells.insert(*ix)
             {
-                view.cache.unpin(*ix);
+                view.cache_mut().unpin(*ix);
             }
         }
         if self.end_private_jobs(view, attempt.overlay) {
@@ -174,7 +174,7 @@ impl Scheduler {
         let job = &mut self[id];
         job.held_spans = Default::default();
         job.holding.let_go();
-        std::mem::take(&mut job.held_cells).iter().for_each(|ix| view.cache.unpin(*ix));
+        std::mem::take(&mut job.held_cells).iter().for_each(|ix| view.cache_mut().unpin(*ix));
     }
 
     /// Takes a job out of the space. Its waiters are the caller's to deal with, and its cells may be
@@ -187,12 +187,12 @@ impl Scheduler {
         self.dropped_runs.extend(job.paused.take());
         self.preempted.retain(|other| *other != id);
         view.release_reads(id, &job.attempt.reads);
-        job.held_cells.if_used(|cells| cells.iter().for_each(|ix| view.cache.unpin(*ix)));
+        job.held_cells.if_used(|cells| cells.iter().for_each(|ix| view.cache_mut().unpin(*ix)));
         self.end_private_jobs(view, job.attempt.overlay.take());
         match job.task {
             Task::Derive(ix) => {
                 self.unasked -= usize::from(job.is_unasked);
-                view.cache.node(ix).into_iter().for_each(|node| node.job = None);
+                view.cache_mut().node(ix).into_iter().for_each(|node| node.job = None);
             }
             Task::Private { owner, cell } => {
                 let overlay = self.jobs.get_mut(owner.0).and_then(|owner| owner.attempt.overlay.as_mut());
@@ -232,6 +232,6 @@ impl Scheduler {
     /// The index that a job is for.
     pub fn index_of(&self, view: &View, id: JobId) -> Option<CellIx> {
         let (Task::Derive(cell) | Task::Private { cell, .. }) = self[id].task else { return None };
-        view.cache[cell].is_index().then_some(cell)
+        view.cache()[cell].is_index().then_some(cell)
     }
 }

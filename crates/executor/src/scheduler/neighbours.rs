@@ -28,7 +28,7 @@ impl Scheduler {
     /// The job has just begun to wait for this one document.
     pub fn load_neighbours(&mut self, view: &mut View, cx: &Context, id: JobId, missed: CellIx) {
         let may_guess = cx.now >= self.no_neighbours_until && !cx.is_short_of_memory();
-        let missed = view.cache[missed].id.clone();
+        let missed = view.cache()[missed].id.clone();
         let job = &mut self[id];
         let reverse = job.last_miss.replace(missed.clone()).is_some_and(|last| last > missed);
         job.lone_misses += 1;

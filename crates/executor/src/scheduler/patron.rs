@@ -20,7 +20,7 @@ impl Scheduler {
     /// The handler whose work is lost with that of a derived value. An index keeps what its earlier batches did.
     pub fn handler_behind(&self, view: &View, id: JobId) -> Option<JobId> {
         let job = &self[id];
-        let is_value = matches!(job.task, Task::Derive(cell) if !view.cache[cell].is_index());
+        let is_value = matches!(job.task, Task::Derive(cell) if !view.cache()[cell].is_index());
         (is_value && self.works_for_a_handler(id)).then_some(job.patron.job)
     }
 

@@ -100,7 +100,7 @@ impl Scheduler {
     pub fn want_anew(&mut self, view: &View) {
         for id in self.jobs_where(|job| matches!(job.task, Task::Derive(_))) {
             let Task::Derive(node) = self[id].task else { continue };
-            match view.cache[node].is_index() {
+            match view.cache()[node].is_index() {
                 true => self[id].wanted_by = view.who_wants(node),
                 false => self.want(view, id, view.who_wants(node)),
             }

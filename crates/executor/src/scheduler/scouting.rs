@@ -32,11 +32,11 @@ impl Scheduler {
         let Some(scout) = self.scout_for(view, id, lacks) else { return false };
         let scouts = &mut *self.scouts;
         if scouts.boarding.is_none() {
-            let at = Standpoint { space: &view.lease.name, epoch: view.lease.epoch, seq: view.seq() };
-            let snapshot = view.lease.near.as_ref().and_then(|leader| leader.snapshot(at));
+            let at = Standpoint { space: &view.lease().name, epoch: view.lease().epoch, seq: view.seq() };
+            let snapshot = view.lease().near.as_ref().and_then(|leader| leader.snapshot(at));
             scouts.boarding =
                 snapshot.map(|snapshot| ScoutErrand { seq: at.seq, snapshot, scouts: Vec::new() });
-            scouts.boarding.iter().for_each(|errand| view.cache.begin_range_load(errand.seq));
+            scouts.boarding.iter().for_each(|errand| view.cache_mut().begin_range_load(errand.seq));
         }
         scouts.is_cold = scouts.boarding.is_some();
         let Some(errand) = &mut scouts.boarding else { return false };
@@ -60,7 +60,7 @@ impl Scheduler {
         }
         let mut known = HashMap::default();
         for edge in &job.attempt.reads {
-            let cell = edge.cell().map(|ix| &view.cache[ix]).filter(|cell| !cell.id.is_derived())?;
+            let cell = edge.cell().map(|ix| &view.cache()[ix]).filter(|cell| !cell.id.is_derived())?;
             if let Some(value) = cell.visible() {
                 known.insert(cell.id.clone(), value.clone().transpose().ok()?);
             }
@@ -88,9 +88,9 @@ impl Scheduler {
         for Findings { waiter, loaded, run } in done.findings {
             cx.stats.loads += loaded.len() as u64;
             for (id, found) in loaded {
-                let ix = view.cache.intern(&id);
-                misses += usize::from(view.cache[ix].stored().is_none());
-                view.cache.fill_with(ix, found);
+                let ix = view.cache_mut().intern(&id);
+                misses += usize::from(view.cache()[ix].stored().is_none());
+                view.cache_mut().fill_with(ix, found);
             }
             if let Some(job) = self.claim(waiter) {
                 if run.is_none() {
@@ -100,7 +100,7 @@ impl Scheduler {
             }
             self.on_load_settled(cx.now, waiter, 0);
         }
-        view.cache.end_range_load(done.seq);
+        view.cache_mut().end_range_load(done.seq);
         self.scouts.errands_away -= 1;
         self.scouts.is_cold = 2 * misses >= count * cx.config.misses_for_scouts;
     }

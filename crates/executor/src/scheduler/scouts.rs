@@ -39,7 +39,7 @@ impl Scouts {
     pub fn leave(&mut self, view: &View, cx: &mut Context) {
         if let Some(errand) = self.boarding.take() {
             self.errands_away += 1;
-            view.lease.send_errand(cx, errand.scouts[0].event.program.clone(), Work::Scouts(errand));
+            view.lease().send_errand(cx, errand.scouts[0].event.program.clone(), Work::Scouts(errand));
         }
     }
 }

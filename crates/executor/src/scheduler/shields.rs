@@ -92,7 +92,7 @@ impl Scheduler {
             (job.shield.is_none(), seq, id)
         };
         let mut first = id;
-        downstream(&view.cache, self[id].attempt.writes.keys(), |reader| {
+        downstream(view.cache(), self[id].attempt.writes.keys(), |reader| {
             let Some(job) = self.get(reader) else { return };
             let goes_first = job.shield.is_some() && (job.is_writer() || reader < id);
             if goes_first && rank(reader) < rank(first) && !self.waits_for_scan(reader) {

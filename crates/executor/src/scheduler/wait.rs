@@ -50,9 +50,9 @@ impl Scheduler {
     fn read_ahead_for_handler(&self, view: &mut View, id: JobId, name: &Name) {
         let Some(program) = view.program(name) else { return };
         let derived = program.manifest.derived.iter().take(FEW_TO_GUESS_FROM);
-        let cells = derived.filter_map(|derived| view.cache.find(&DocId::derived(name, derived)));
+        let cells = derived.filter_map(|derived| view.cache().find(&DocId::derived(name, derived)));
         let is_small = |ix: &CellIx| {
-            view.cache[*ix].node.as_ref().is_some_and(|node| node.inputs.len() <= FEW_TO_GUESS_FROM)
+            view.cache()[*ix].node.as_ref().is_some_and(|node| node.inputs.len() <= FEW_TO_GUESS_FROM)
         };
         cells
             .filter(is_small)
@@ -63,14 +63,14 @@ impl Scheduler {
 
     /// A derived value will most likely read what it read last time.
     fn read_ahead(&self, view: &mut View, id: JobId, cell: CellIx) {
-        let inputs = view.cache[cell].node.iter().flat_map(|node| &node.inputs);
+        let inputs = view.cache()[cell].node.iter().flat_map(|node| &node.inputs);
         let cells = inputs.filter_map(Edge::cell);
         let is_stored = |ix: &CellIx| {
-            let Cell { id, node, .. } = &view.cache[*ix];
+            let Cell { id, node, .. } = &view.cache()[*ix];
             node.is_some() || !id.is_derived() || id.is_index_row()
         };
         let unknown: Vec<_> =
-            cells.filter(|ix| view.cache[*ix].visible().is_none()).filter(is_stored).collect();
+            cells.filter(|ix| view.cache()[*ix].visible().is_none()).filter(is_stored).collect();
         let priority = self[id].priority(id);
         unknown.into_iter().for_each(|ix| view.load(Want::Doc(ix), priority, self[id].party, None));
     }
@@ -155,8 +155,8 @@ impl Scheduler {
         }
         // Only a known old value can show that its readers need not run.
         if let Task::Derive(ix) = job.task
-            && view.cache[ix].visible().is_none()
-            && view.cache[ix].is_read_by_a_node()
+            && view.cache()[ix].visible().is_none()
+            && view.cache()[ix].is_read_by_a_node()
             && !std::mem::replace(&mut job.tried_old_value, true)
         {
             self.hold(view, id, ix);

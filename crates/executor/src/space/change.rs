@@ -39,10 +39,10 @@ impl Space {
         for (id, value) in change.docs {
             self.graph.witness_write(&id, value.is_none(), change.seq);
             let value = value.map(Ok);
-            if let Some(ix) = self.view.cache.cell_for_change(&id) {
-                let cell = &self.view.cache[ix];
+            if let Some(ix) = self.view.cache_mut().cell_for_change(&id) {
+                let cell = &self.view.cache()[ix];
                 let view_stays = cell.pending().is_some() || cell.stored() == Some(&value);
-                self.view.cache.set_stored(ix, value, change.seq);
+                self.view.cache_mut().set_stored(ix, value, change.seq);
                 if view_stays {
                     hidden.push(id);
                     continue;
@@ -77,7 +77,7 @@ impl Space {
             // They commit after the deploy.
             let writes = self.journal.writes();
             writes.for_each(|(ix, value)| {
-                self.graph.witness_write(&self.view.cache[*ix].id, value.is_none(), seq + 1)
+                self.graph.witness_write(&self.view.cache()[*ix].id, value.is_none(), seq + 1)
             });
         }
     }

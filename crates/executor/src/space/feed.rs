@@ -55,7 +55,7 @@ impl Space {
         for item in items {
             match item {
                 FeedItem::Event(event) => {
-                    self.scheduler.note_arrival(&self.view.lease.name, &event);
+                    self.scheduler.note_arrival(&self.view.lease().name, &event);
                     self.scheduler.queue.on_feed(event, arrival(cx));
                 }
                 FeedItem::Change(change) if change.seq > applied => self.apply_change(cx, change),

@@ -65,7 +65,7 @@ impl Space {
         let mut job = self.scheduler.remove_job(&mut self.view, id);
         let value = self.view.judge(cx, cell, output.outcome, &mut job.attempt_mut().reads);
         self.deriver().set_derived(cell, value, &job.attempt().reads, output.logs);
-        self.view.cache.leave_trail(cell);
+        self.view.cache().leave_trail(cell);
         self.view.node(cell).rests_until = rest_after(&job, cx.now);
         self.deriver().mark_clean(cell);
         self.scheduler.hand_over(&mut job);
@@ -86,7 +86,10 @@ impl Space {
 
     /// Fails the run if it has an effect that the cluster's version lacks.
     fn settle_effects(&self, cx: &Context, output: &mut RunOutput) {
-        output.effects.iter_mut().for_each(|it| it.settle_tenant(&self.view.lease.name, cx.cluster_version));
+        output
+            .effects
+            .iter_mut()
+            .for_each(|it| it.settle_tenant(&self.view.lease().name, cx.cluster_version));
         if let Some(message) = output.effects.iter().find_map(|it| it.too_new_for(cx.cluster_version)) {
             let error = EventError::new(EventErrorCode::HandlerThrew, message);
             *output = RunOutput { logs: std::mem::take(&mut output.logs), ..failed(error) };
@@ -120,7 +123,7 @@ impl Space {
             unreachable!("the job is a handler's")
         };
         output.effects.extend((has_new_seed && output.outcome.is_err()).then(|| seed_to_keep(cx, &event)));
-        let footprint = attempt.take_footprint(&mut self.view.cache);
+        let footprint = attempt.take_footprint(self.view.cache_mut());
         let nearer_cause = self.nearer_cause(&event, &footprint, &attempt.writes, &output);
         let hops = nearer_cause.unwrap_or(event.hops);
         let waited_until = (has_waited || has_run_long).then_some(cx.now);
@@ -146,9 +149,9 @@ impl Space {
         };
         self.show_writes(&mut run, attempt.writes);
         let Run { event, footprint, handled, writes, .. } = &run;
-        footprint.cells().iter().take(CELLS_IN_A_TRAIL).for_each(|&ix| self.view.cache.leave_trail(ix));
+        footprint.cells().iter().take(CELLS_IN_A_TRAIL).for_each(|&ix| self.view.cache().leave_trail(ix));
         self.scheduler.charge_to_portion(&self.view, cx, event, handled.effects.len() + writes.len());
-        self.scheduler.note_own_sends(&self.view.lease.name, event, &handled.effects);
+        self.scheduler.note_own_sends(&self.view.lease().name, event, &handled.effects);
 
         // Direct writes are held until no run is ready.
         if has_waited && !self.contention.wants_or_holds_turn() {
@@ -169,7 +172,7 @@ impl Space {
         if !has_output || !Causes::may_be_nearer(event) {
             return None;
         }
-        self.journal.causes.nearer(event, footprint, writes.keys().next(), &self.view.cache)
+        self.journal.causes.nearer(event, footprint, writes.keys().next(), self.view.cache())
     }
 
     /// If the run has succeeded, lays its writes over the cache, and tells what has read them.
@@ -177,7 +180,7 @@ impl Space {
         let mut changed = SmallVec::<[_; 4]>::new();
         for write in writes.into_iter().filter(|_| run.handled.outcome.is_ok()) {
             run.size += write.size();
-            let ix = self.view.cache.intern(&write.0);
+            let ix = self.view.cache_mut().intern(&write.0);
             if self.journal.lay_over(&mut self.view, ix, write.1.clone(), run.hops) {
                 changed.push(ix);
             }

@@ -64,7 +64,7 @@ impl Space {
     }
 
     pub fn has_output(&self) -> bool {
-        self.view.loader.used().is_some_and(Loader::has_queued)
+        self.view.loader().used().is_some_and(Loader::has_queued)
             || self.scheduler.has_boarding_scouts()
             || self.watches.used().is_some_and(Watches::has_pushes)
     }

@@ -69,9 +69,9 @@ impl Space {
             count + 1
         });
         self.evicts_from = cx.now + count.saturating_sub(CHEAP_SPANS) / SPANS_PER_MS;
-        let before = self.view.cache.bytes();
-        let finished = self.view.cache.evict(wanted, visits, &held);
-        let nothing_to_free = finished && self.view.cache.bytes() == before;
+        let before = self.view.cache().bytes();
+        let finished = self.view.cache_mut().evict(wanted, visits, &held);
+        let nothing_to_free = finished && self.view.cache().bytes() == before;
         *visits = visits
             .saturating_sub(self.scheduler.job_count() + if nothing_to_free { VISITS_IN_VAIN } else { 1 });
         if nothing_to_free && cx.is_short_of_memory() && cx.now >= self.last_active + IDLE_UNDER_PRESSURE {
@@ -99,7 +99,7 @@ impl Space {
         self.gate.close(cx);
         let mut runs = Vec::from_iter(self.take_dropped_runs());
         runs.extend(self.scheduler.jobs().filter_map(|job| job.paused()));
-        cx.litter.extend(self.view.cache.into_litter());
+        cx.litter.extend(self.view.into_cache().into_litter());
         runs
     }
 
@@ -107,7 +107,7 @@ impl Space {
     /// either keeps this lease or causes the next.
     pub(super) fn release_if_idle(&mut self, cx: &mut Context) {
         let no_work = self.scheduler.is_idle() && self.gate.is_empty() && self.waves.is_quiet();
-        let no_calls = self.view.loader.is_empty() && !self.releasing;
+        let no_calls = self.view.loader().is_empty() && !self.releasing;
         // The next holder would have to find that out again, and turn the same readers away.
         let knows_of_a_lack = self.graph.lack(cx.now).is_some();
         if no_work
@@ -117,9 +117,9 @@ impl Space {
             && !self.has_wave_work(cx)
         {
             self.releasing = true;
-            self.view.lease.call(
+            self.view.lease().call(
                 cx,
-                Request::Release { epoch: self.view.lease.epoch, seen: self.view.seq() },
+                Request::Release { epoch: self.view.lease().epoch, seen: self.view.seq() },
                 Purpose::Release,
             );
         }

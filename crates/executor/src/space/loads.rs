@@ -28,7 +28,7 @@ impl Space {
     pub(super) fn send_loads(&mut self, cx: &mut Context) {
         let cap = cx.config.loads_in_flight / if cx.is_short_of_memory() { 16 } else { 1 };
         let free = cap.saturating_sub(cx.stats.loads_in_flight as usize);
-        let within_cap = self.view.loader.in_flight + free;
+        let within_cap = self.view.loader().in_flight + free;
         let limit = within_cap.min(cap / 4).max(LOADS_OF_ANY_SPACE);
         // Further replies would only pile up behind those that wait for the feed.
         let limit = if self.view.has_early_replies() && cx.is_out_of_memory() { 0 } else { limit };
@@ -53,16 +53,17 @@ impl Space {
     fn send_batch(&mut self, cx: &mut Context, next: impl Fn(&mut Loader) -> Option<Want>) -> bool {
         let mut wants = Vec::new();
         while wants.len() < BATCH_LOADS {
-            let Some(want) = next(&mut self.view.loader) else { break };
+            let Some(want) = next(self.view.loader_mut()) else { break };
             if self.view.is_moot(&want) {
                 mark!("a load has lost all its waiters");
                 self.scheduler.settle(&mut self.view, cx, &want, 0);
                 continue;
             }
             if matches!(want, Want::Range { .. }) {
-                self.view.cache.begin_range_load(self.view.seq());
+                let seq = self.view.seq();
+                self.view.cache_mut().begin_range_load(seq);
             }
-            self.view.loader.on_sent(&want);
+            self.view.loader_mut().on_sent(&want);
             wants.push(want);
         }
         if wants.is_empty() {
@@ -88,12 +89,12 @@ impl Space {
         };
         batch.large_place = None;
         if reply.loaded.is_empty() {
-            return cx.large_loads.line.push_back((self.view.lease.id, batch));
+            return cx.large_loads.line.push_back((self.view.lease().id, batch));
         }
         for want in batch.wants.split_off(reply.loaded.len().min(batch.wants.len())) {
             self.view.on_landed(&want, batch.asked.seq);
             mark!("a reply leaves some of its loads out");
-            self.view.loader.requeue(want);
+            self.view.loader_mut().requeue(want);
         }
         self.quota.on_outbox_count(reply.outbox_rows, batch.effects_committed);
         if reply.all_stale {
@@ -117,7 +118,7 @@ impl Space {
     pub(super) fn apply_loaded(&mut self, cx: &mut Context, batch: Batch, reply: LoadReply) {
         for want in &batch.wants {
             if let Want::Doc(ix) = want {
-                self.view.cache.prefetch(*ix);
+                self.view.cache().prefetch(*ix);
             }
         }
         for (want, loaded) in batch.wants.into_iter().zip(reply.loaded) {
@@ -125,7 +126,7 @@ impl Space {
                 (Want::Code(hash), Loaded::Code(None)) if self.may_be_shared(cx, hash) => {
                     match cx.codes.get(&hash) {
                         Some(code) => self.on_shared_code(cx, hash, Loaded::Code(Some(code)), batch.asked),
-                        None => cx.ask_library(hash, Some((self.view.lease.id, batch.asked))),
+                        None => cx.ask_library(hash, Some((self.view.lease().id, batch.asked))),
                     }
                 }
                 (want, loaded) => {
@@ -161,20 +162,20 @@ impl Space {
         }
         match (&want, loaded) {
             (&Want::Doc(ix), Loaded::Doc(found)) => self.on_document(cx, ix, found),
-            (&Want::Doc(ix), _) if self.view.cache[ix].visible().is_some() => {
+            (&Want::Doc(ix), _) if self.view.cache()[ix].visible().is_some() => {
                 self.scheduler.settle(&mut self.view, cx, &want, 0)
             }
             (Want::Range { range, reverse, .. }, Loaded::Range(page)) => {
                 let bytes = page.items.iter().map(|(.., value)| value.size()).sum();
-                if !self.view.loader.had_waiters(&want) {
+                if !self.view.loader().had_waiters(&want) {
                     self.scheduler.on_neighbours(bytes, cx.now);
                 }
-                self.view.cache.fill_range(range, *reverse, page);
+                self.view.cache_mut().fill_range(range, *reverse, page);
                 self.scheduler.settle(&mut self.view, cx, &want, bytes);
             }
             (Want::Code(_), Loaded::Code(code)) => {
                 code.iter().for_each(|code| cx.codes.insert(code.clone()));
-                for waiter in self.view.loader.finish(&want) {
+                for waiter in self.view.loader_mut().finish(&want) {
                     self.scheduler
                         .get_mut(waiter.job)
                         .into_iter()
@@ -184,7 +185,7 @@ impl Space {
             }
             (Want::Seed(_), Loaded::Seed(seed)) => self.scheduler.on_seed(&mut self.view, cx, &want, seed),
             (Want::LikelyReads, loaded) => {
-                self.view.loader.finish(&want);
+                self.view.loader_mut().finish(&want);
                 if let Loaded::LikelyReads(docs) = loaded {
                     self.view.take_likely_reads(docs, snapshot.0);
                 }
@@ -199,11 +200,11 @@ impl Space {
             }
             // The snapshot can hold no such row, so the damage is beside the point.
             (&Want::Changes { after }, Loaded::Unreadable) if after >= snapshot.0 => {
-                self.view.loader.finish(&want);
+                self.view.loader_mut().finish(&want);
                 self.take_page(cx, want, Loaded::Changes(Page { items: Vec::new(), more: false }), snapshot);
             }
             (Want::Changes { .. }, Loaded::Unreadable) if self.waves.ended_with(snapshot.1) => {
-                tracing::error!(space = %self.view.lease.name, "no copy can read a change row; recomputing all derived values");
+                tracing::error!(space = %self.view.lease().name, "no copy can read a change row; recomputing all derived values");
                 let min_seq = self.view.seq().max(snapshot.0);
                 self.ending = Some(Ending::Reopen(Start {
                     min_seq,
@@ -215,10 +216,10 @@ impl Space {
             (_, Loaded::Unreadable | Loaded::Unavailable) => {
                 self.scheduler.set_aside_waiters(&mut self.view, cx, &want);
                 self.deriver().go_on_without_followed(cx.now, &want);
-                self.view.loader.retry(want, cx.now);
+                self.view.loader_mut().retry(want, cx.now);
             }
             (_, page) => {
-                self.view.loader.finish(&want);
+                self.view.loader_mut().finish(&want);
                 self.take_page(cx, want, page, snapshot);
             }
         }
@@ -250,7 +251,7 @@ impl Space {
 
     fn on_document(&mut self, cx: &mut Context, ix: CellIx, found: Option<Versioned>) {
         let size = found.as_ref().map_or(0, |found| found.value.size());
-        self.view.cache.fill_with(ix, found);
+        self.view.cache_mut().fill_with(ix, found);
         self.deriver().recompute_if_missing(ix);
         self.scheduler.settle(&mut self.view, cx, &Want::Doc(ix), size);
     }

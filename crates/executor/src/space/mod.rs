@@ -113,11 +113,11 @@ pub struct Space {
 
 impl Space {
     pub fn name(&self) -> &Name {
-        &self.view.lease.name
+        &self.view.lease().name
     }
 
     pub fn epoch(&self) -> Epoch {
-        self.view.lease.epoch
+        self.view.lease().epoch
     }
 
     pub fn ending(&self) -> Option<Ending> {
@@ -133,7 +133,7 @@ impl Space {
         Levels {
             watched_bytes: self.watches.used().map_or(0, Watches::watched_bytes),
             bytes: size_of::<Self>() + parts + self.tally.bytes(),
-            loads: self.view.loader.used().map_or(0, |loader| loader.in_flight),
+            loads: self.view.loader().used().map_or(0, |loader| loader.in_flight),
             parked: self.scheduler.queue.busy.saturating_sub(self.scheduler.ready_writers()),
             is_yielding: self.scheduler.is_yielding(),
         }

@@ -84,7 +84,7 @@ impl Space {
         }
         let (program, target) = match self.scheduler[id].task() {
             Task::Handle(event) => (event.program.clone(), Callee::Handler(event.clone())),
-            &(Task::Derive(cell) | Task::Private { cell, .. }) if self.view.cache[cell].is_index() => {
+            &(Task::Derive(cell) | Task::Private { cell, .. }) if self.view.cache()[cell].is_index() => {
                 let Some(ids) = self.step_index_job(cx, &engine.runner, id, cell) else {
                     return Progress::Ran;
                 };
@@ -116,7 +116,7 @@ impl Space {
         }
         let job = &mut self.scheduler[id];
         let Task::Derive(cell) = *job.task() else { return };
-        let node = self.view.cache[cell].node.as_ref().expect("a node's job ends with it");
+        let node = self.view.cache()[cell].node.as_ref().expect("a node's job ends with it");
         job.verify((node.status == Status::Suspect).then(|| node.inputs.iter().cloned().collect()));
         job.attempt_mut().programs.push(node.program.clone());
     }
@@ -196,7 +196,7 @@ impl Space {
             Callee::Index(name, ids) => Entry::Index(name, ids),
             Callee::Query(call) => Entry::Query(call),
         };
-        let space = self.view.lease.name.clone();
+        let space = self.view.lease().name.clone();
         let spec = RunSpec { space: &space, program: &name, config, bounds, code: &code, entry };
         if let Some(scouted) = self.scheduler[id].take_scouted_run() {
             if let Some((output, cpu)) = scouted.replay(spec, &mut self.host(id)) {
@@ -221,7 +221,7 @@ impl Space {
                     .next_for_place()
                     .is_some_and(|next| self.scheduler[next].owner(next) < owner);
         let has_place =
-            !is_behind && engine.take_place(self.view.lease.id, self.scheduler[id].slices() > 0, cx.now);
+            !is_behind && engine.take_place(self.view.lease().id, self.scheduler[id].slices() > 0, cx.now);
         if !has_place && self.scheduler[id].slices() > 0 {
             mark!("there is no room to start a run");
             if self.scheduler[id].is_writer() && !self.scheduler.runs_long(id) {

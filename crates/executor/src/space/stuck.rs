@@ -43,11 +43,11 @@ impl Space {
             unreachable!("a blocked run lacks something")
         };
         let (owner, demanded, patron, waiter) = (job.owner(id), job.demanded(), job.patron(), job.waiter(id));
-        let is_private = match self.view.cache[cell].is_index() {
+        let is_private = match self.view.cache()[cell].is_index() {
             true => self.host(owner).lacks_own_entries(cell),
             false => self.scheduler.evaluates_privately(&self.view, owner, cell),
         };
-        let node = self.view.cache[cell].node.as_ref().expect("only a node can be out of date");
+        let node = self.view.cache()[cell].node.as_ref().expect("only a node can be out of date");
         let other = if is_private {
             self.scheduler.private_job(&self.view, owner, cell)
         } else if let Some(other) = node.job {
@@ -106,7 +106,7 @@ impl Space {
             unreachable!("no other job stores a value")
         };
         let (program, name) = self.view.names_of(ix);
-        let kind = if self.view.cache[ix].is_index() { "index" } else { "derived value" };
+        let kind = if self.view.cache()[ix].is_index() { "index" } else { "derived value" };
         let confined = if self.graph.lack(cx.now) == Some(Lack::Share) {
             ", which is confined to three quarters of --space-size,"
         } else {

@@ -44,7 +44,7 @@ impl Space {
             Wakeup::Watches => self.watches.used()?.next_timer_of_watches(&self.view, &self.scheduler, cx),
             Wakeup::Stuck => self.graph.retry_at(),
             Wakeup::Patience => self.graph.followers().patience_ends_at,
-            Wakeup::Load => self.view.loader.used()?.next_retry_at(),
+            Wakeup::Load => self.view.loader().used()?.next_retry_at(),
             Wakeup::Rerun => self.scheduler.next_rerun_at(),
             Wakeup::Usage => self.tally.due_at(),
             Wakeup::Idle => Some(self.last_active.saturating_add(self.idle_after(cx))),

@@ -25,7 +25,7 @@ impl Space {
             self.answerer().fail_early_queries(cx, &error);
         }
         if !std::mem::replace(&mut self.has_logged_unreadable, true) {
-            tracing::error!(space = %self.view.lease.name, "no copy can read {records}; trying until one can");
+            tracing::error!(space = %self.view.lease().name, "no copy can read {records}; trying until one can");
         }
         let held_up = match want {
             Want::Programs { .. } | Want::Graph { .. } => HeldUp::All,
@@ -35,12 +35,13 @@ impl Space {
             }
             _ => HeldUp::After(0),
         };
-        let request = Request::Unreadable { epoch: self.view.lease.epoch, records: records.into(), held_up };
+        let request =
+            Request::Unreadable { epoch: self.view.lease().epoch, records: records.into(), held_up };
         cx.call(
-            self.view.lease.name.clone(),
+            self.view.lease().name.clone(),
             request,
             cx.now + REPORT_PATIENCE,
-            (self.view.lease.id, Purpose::Report),
+            (self.view.lease().id, Purpose::Report),
         );
     }
 }

@@ -90,18 +90,18 @@ impl Space {
                 .used_mut()
                 .is_some_and(|it| it.wave_takes_turn(&self.scheduler, cx, self.journal.sent().len()));
         self.graph.forget_confined_lags(&self.view);
-        let index_lag = self.graph.index_lag(&self.view.cache, cx.now);
+        let index_lag = self.graph.index_lag(self.view.cache(), cx.now);
         let (runs, writes) = (self.journal.sent(), self.journal.last_writes(&self.view, cx.cluster_version));
         let followed_are_current = derived.followed_are_current;
         // Values that follow from the writes would be of no state at all, if a change of their inputs came first.
-        let values = (!writes.is_empty()).then(|| Footprint::of_values(derived.values(), &self.view.cache));
+        let values = (!writes.is_empty()).then(|| Footprint::of_values(derived.values(), self.view.cache()));
         let mut wave = Wave {
-            epoch: self.view.lease.epoch,
+            epoch: self.view.lease().epoch,
             number: self.waves.next_number(),
             seen: self.view.seq(),
             reads: Footprint::read_set(
                 runs.iter().map(|run| &run.footprint).chain(&values),
-                &self.view.cache,
+                self.view.cache(),
             ),
             spares_followed: followed_are_current || !self.graph.bear_on_followed(&self.view, &writes),
             asks_to_write: !followed_are_current && self.waves.must_catch_up().is_some_and(|at| at <= cx.now),
@@ -119,8 +119,8 @@ impl Space {
             index_lag,
             effort: std::mem::take(&mut self.scheduler.effort),
         };
-        if self.view.lease.near.is_none() && self.waves.may_have_deltas() {
-            let cache = &self.view.cache;
+        if self.view.lease().near.is_none() && self.waves.may_have_deltas() {
+            let cache = self.view.cache();
             wave.make_deltas(|id| {
                 let stored = cache[cache.find(id)?].stored()?.as_ref()?.as_ref().ok();
                 stored.filter(|it| it.byte_len() >= cx.config.least_delta_bytes)
@@ -137,13 +137,13 @@ impl Space {
         let mut feeds = std::mem::take(&mut cx.feeds);
         let answer = self
             .view
-            .lease
+            .lease()
             .near
             .as_ref()
-            .and_then(|it| it.judge(cx.caller.next_id(), &self.view.lease.name, &wave, &mut feeds));
+            .and_then(|it| it.judge(cx.caller.next_id(), &self.view.lease().name, &wave, &mut feeds));
         feeds.drain(..).for_each(|feed| self.on_feed(cx, feed));
         cx.feeds = feeds;
-        let Some(answer) = answer else { return self.view.lease.call(cx, Request::Wave(wave), purpose) };
+        let Some(answer) = answer else { return self.view.lease().call(cx, Request::Wave(wave), purpose) };
         mark!("a wave is judged within its stint");
         self.on_answer(cx, purpose, Ok(answer));
     }
@@ -179,7 +179,7 @@ impl Space {
             Verdict::LacksDisk { for_derived: true } => Some(Lack::Disk),
             Verdict::OverShare { for_derived: true } => Some(Lack::Share),
             Verdict::Committed | Verdict::Invalid => {
-                tracing::error!(space = %self.view.lease.name, ?fate, "the store and the executor disagree; reopening the space");
+                tracing::error!(space = %self.view.lease().name, ?fate, "the store and the executor disagree; reopening the space");
                 None
             }
         };
@@ -190,7 +190,7 @@ impl Space {
         cx.stats.waves_committed += 1;
         cx.stats.events_committed += self.journal.sent().len() as u64;
         for run in self.journal.sent() {
-            if let Some(counts) = run.usage(&self.view.cache) {
+            if let Some(counts) = run.usage(self.view.cache()) {
                 self.tally.count(&self.view, cx, run.event.program.clone(), counts, seq);
             }
         }

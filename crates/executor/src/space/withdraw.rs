@@ -19,7 +19,7 @@ impl Space {
             return;
         }
         let mut touched = Touched::default();
-        change.docs.iter().for_each(|(id, _)| touched.add(&self.view.cache, id));
+        change.docs.iter().for_each(|(id, _)| touched.add(self.view.cache(), id));
         touched.programs.extend(change.programs.iter().map(|(name, _)| name.clone()));
         self.reads.if_used(|it| {
             it.withdraw_queries(&mut self.view, &mut self.scheduler, &mut self.watches, Some(&touched))

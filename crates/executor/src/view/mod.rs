@@ -25,10 +25,9 @@ use opening::Opening;
 use triggers::Triggers;
 
 pub struct View {
-    pub lease: Lease,
-    /// These two guard their own state. Every part links, pins or writes cells, and asks for loads.
-    pub cache: Cache,
-    pub loader: Rare<Loader>,
+    lease: Lease,
+    cache: Cache,
+    loader: Rare<Loader>,
     seq: Seq,
     committed: Seq,
     opening: Option<Box<Opening>>,
@@ -53,6 +52,37 @@ impl View {
             program_bytes: 0,
             triggers,
         }
+    }
+
+    pub fn lease(&self) -> &Lease {
+        &self.lease
+    }
+
+    pub fn cache(&self) -> &Cache {
+        &self.cache
+    }
+
+    /// It guards its own state. Every part links, pins or writes cells.
+    pub fn cache_mut(&mut self) -> &mut Cache {
+        &mut self.cache
+    }
+
+    pub fn into_cache(self) -> Cache {
+        self.cache
+    }
+
+    /// What a run reads through.
+    pub fn for_a_run(&mut self) -> (&Lease, &mut Cache) {
+        (&self.lease, &mut self.cache)
+    }
+
+    pub fn loader(&self) -> &Rare<Loader> {
+        &self.loader
+    }
+
+    /// For the steps that send loads and take their answers.
+    pub fn loader_mut(&mut self) -> &mut Rare<Loader> {
+        &mut self.loader
     }
 
     /// The space has committed at least this far.

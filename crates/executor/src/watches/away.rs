@@ -44,7 +44,7 @@ pub struct Away {
 impl Watches {
     fn sends_topics_away(&self, view: &View, cx: &Context) -> bool {
         self.topics.len() >= cx.config.topics_for_errands
-            && view.lease.near.is_some()
+            && view.lease().near.is_some()
             && view.is_open()
             && cx.now >= self.away.refused_until
     }
@@ -90,9 +90,12 @@ impl Publisher<'_> {
         if !is_due || !is_settled {
             return;
         }
-        let at =
-            Standpoint { space: &self.view.lease.name, epoch: self.view.lease.epoch, seq: self.view.seq() };
-        let Some(snapshot) = self.view.lease.near.as_ref().and_then(|leader| leader.snapshot(at)) else {
+        let at = Standpoint {
+            space: &self.view.lease().name,
+            epoch: self.view.lease().epoch,
+            seq: self.view.seq(),
+        };
+        let Some(snapshot) = self.view.lease().near.as_ref().and_then(|leader| leader.snapshot(at)) else {
             return self.watches.away.refused_until = cx.now + ASK_AGAIN_AFTER;
         };
         let mut by_program = BTreeMap::<_, Vec<_>>::new();
@@ -104,14 +107,14 @@ impl Publisher<'_> {
             if min_seq > self.view.seq() {
                 self.watches.topics.put_back(topic, 1, cx.now);
             } else if let Some((outcome, has_read_user)) =
-                self.watches.standing.stored(&self.view.cache, topic)
+                self.watches.standing.stored(self.view.cache(), topic)
             {
                 mark!("a settled space repeats a result that stands");
                 let docs = docs_of(&call, self.view.seq(), Some(outcome));
                 self.answer_topic(cx, topic, Ok(docs), has_read_user, false);
             } else {
                 let listings = self.watches.standing.take_listings(topic);
-                self.watches.standing.take(&mut self.view.cache, topic);
+                self.watches.standing.take(self.view.cache_mut(), topic);
                 by_program.entry(call.program.clone()).or_default().push((topic, call, listings));
             }
         }
@@ -138,7 +141,7 @@ impl Publisher<'_> {
             let calls = calls.drain(..calls.len().min(RUNS_IN_AN_ERRAND)).collect();
             let departure = Departure { seq: self.view.seq(), moment: self.watches.away.recent.begin() };
             let (snapshot, program, code) = (snapshot.clone(), program.clone(), code.clone());
-            self.view.lease.send_errand(
+            self.view.lease().send_errand(
                 cx,
                 name.clone(),
                 Work::Queries(QueryErrand { departure, snapshot, program, code, calls }),
@@ -166,7 +169,7 @@ impl Publisher<'_> {
                     } else {
                         mark!("an errand's result stands");
                         let result =
-                            LastResult::of_errand(call.program, outcome, reads, &mut self.view.cache);
+                            LastResult::of_errand(call.program, outcome, reads, self.view.cache_mut());
                         let kept = self.watches.keep(self.view, cx, topic, result);
                         if kept.is_ok() && listings.bytes > 0 && self.watches.fit_listings(cx) {
                             self.watches.standing.keep_listings(topic, listings);

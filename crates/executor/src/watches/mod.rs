@@ -112,7 +112,7 @@ impl Watches {
 
     fn drop_results(&mut self, view: &mut View, topics: impl IntoIterator<Item = TopicId>) {
         for topic in topics {
-            if self.standing.take(&mut view.cache, topic).is_some() {
+            if self.standing.take(view.cache_mut(), topic).is_some() {
                 self.topics.make_due(topic, self.now);
             }
         }
@@ -121,7 +121,7 @@ impl Watches {
     pub fn on_change(&mut self, view: &mut View, id: &DocId) {
         self.away.recent.note(id);
         for topic in self.standing.readers_of(id) {
-            if self.standing.on_change(&mut view.cache, topic, id) {
+            if self.standing.on_change(view.cache_mut(), topic, id) {
                 self.topics.make_due(topic, self.now);
             }
         }
@@ -208,14 +208,14 @@ impl Watches {
         loop {
             match self.topics.take_due(line, now)? {
                 (topic, Some((call, min_seq))) => return Some((topic, call, min_seq)),
-                (topic, None) => drop(self.standing.take(&mut view.cache, topic)),
+                (topic, None) => drop(self.standing.take(view.cache_mut(), topic)),
             }
         }
     }
 
     /// For a new job. A result may be in doubt, which one that is favoured would not notice.
     pub fn take_over_result(&mut self, view: &mut View, scheduler: &mut Scheduler, id: JobId) {
-        let (job, cache) = (&mut scheduler[id], &mut view.cache);
+        let (job, cache) = (&mut scheduler[id], view.cache_mut());
         let last = job.watch_mut().and_then(|watch| self.standing.take(cache, watch.topic));
         if let Some(last) = last.filter(|last| last.outcome.is_some() && job.rerun_due().is_some()) {
             mark!("a topic's last result still stands");
@@ -232,7 +232,7 @@ impl Watches {
         id: JobId,
     ) -> Result<(), ApiError> {
         let Some(&mut Watch { topic, .. }) = scheduler[id].watch_mut() else { return Ok(()) };
-        self.keep(view, cx, topic, LastResult::of(scheduler[id].attempt(), &view.cache))
+        self.keep(view, cx, topic, LastResult::of(scheduler[id].attempt(), view.cache()))
     }
 
     pub fn keep(
@@ -253,7 +253,7 @@ impl Watches {
         if used + result.bytes() > budget + budget / 4 {
             return Err(out_of_memory());
         }
-        self.standing.insert(&mut view.cache, topic, result);
+        self.standing.insert(view.cache_mut(), topic, result);
         Ok(())
     }
 }

@@ -161,10 +161,10 @@ impl Deriver<'_> {
         let Some((after, limit)) = pipeline.after.clone().zip(pipeline.page_limit(budget)) else {
             return Ok(());
         };
-        let rows = Rows::of(&self.view.cache[index].id);
+        let rows = Rows::of(&self.view.cache()[index].id);
         let above = Some(rows.row(Section::Entries, &after).as_str().into());
         let entries = IdRange { above, ..rows.range(Section::Entries, "") };
-        let docs = self.view.cache[index].indexed_range();
+        let docs = self.view.cache()[index].indexed_range();
         let docs = docs.map(|range| IdRange { above: Some(after), ..(**range).clone() });
         for (at, range) in [docs, Some(entries)].into_iter().enumerate() {
             let source = &mut self.graph.pipeline(index).sources[at];
@@ -193,7 +193,7 @@ impl Deriver<'_> {
 
     fn take_scanned(&mut self, index: CellIx, source: usize, mut page: Page<(DocId, Json)>) {
         if source != DOCUMENTS {
-            let rows = Rows::of(&self.view.cache[index].id);
+            let rows = Rows::of(&self.view.cache()[index].id);
             page.items.iter_mut().for_each(|(id, _)| *id = rows.document_of(id));
         }
         self.graph.pipeline(index).sources[source].page = Some(page);
@@ -223,7 +223,7 @@ impl Deriver<'_> {
         {
             let (sender, name, maker) = (Sender { index, token }, name.clone(), maker.clone());
             let errand = BuildErrand { sender, name, maker, items };
-            self.view.lease.send_errand(cx, program.clone(), Work::Build(errand));
+            self.view.lease().send_errand(cx, program.clone(), Work::Build(errand));
         }
         Ok(())
     }
@@ -264,7 +264,7 @@ impl Deriver<'_> {
         }
         mark!("a round of a build is ready for its wave");
         // Their readers' stale marks must go with the same wave. All of those have read the index itself too.
-        if self.view.cache[index].readers().next().is_some() {
+        if self.view.cache()[index].readers().next().is_some() {
             let cause = Cause::Run { hops: self.view.hops_of(index) };
             round.rows.iter().for_each(|(id, _)| self.disturb(id, cause));
         } else {
@@ -277,7 +277,7 @@ impl Deriver<'_> {
         let pipeline = self.graph.pipeline(index);
         (pipeline.stored, pipeline.has_ended) = (Stored::NotSent, round.last.is_none());
         let state = Json::of(&(&pipeline.code, round.last));
-        let row = Rows::of(&self.view.cache[index].id).row(Section::State, "");
+        let row = Rows::of(&self.view.cache()[index].id).row(Section::State, "");
         let bytes = round.bytes + self.graph.set_row(self.view, &row, Some(state));
         self.note_batch(index, round.items, bytes);
         Ok(())
@@ -286,13 +286,13 @@ impl Deriver<'_> {
     fn fetch(&self, cx: &mut Context, index: CellIx, token: Weak<()>, loads: Vec<Load>) {
         cx.stats.loads += loads.len() as u64;
         let batch = LoadBatch {
-            epoch: self.view.lease.epoch,
+            epoch: self.view.lease().epoch,
             min_seq: self.view.seq(),
             loads,
             max_bytes: cx.most_reply_bytes(),
         };
         let load = BuildLoad { index, token, _under_way: cx.batches.clone() };
-        self.view.lease.call(cx, Request::Load(batch), Purpose::Build(load));
+        self.view.lease().call(cx, Request::Load(batch), Purpose::Build(load));
     }
 
     pub fn on_build_load(&mut self, load: BuildLoad, answer: Option<Response>) {

@@ -72,13 +72,13 @@ struct Goal {
 impl Graph {
     /// Gives the bytes that this adds to the next wave, or 0 if the row is so already.
     pub(super) fn set_row(&mut self, view: &mut View, id: &DocId, value: Option<Json>) -> usize {
-        let (ix, value) = (view.cache.intern(id), value.map(Ok));
-        if view.cache.document(ix) == Some(&value) {
+        let (ix, value) = (view.cache_mut().intern(id), value.map(Ok));
+        if view.cache_mut().document(ix) == Some(&value) {
             return 0;
         }
         let bytes = id.size() + value.size();
-        view.cache.set_pending(ix, Some(value));
-        view.cache[ix].ledger.value_changed = true;
+        view.cache_mut().set_pending(ix, Some(value));
+        view.cache_mut()[ix].ledger.value_changed = true;
         self.list_unsent(view, ix);
         bytes
     }
@@ -156,7 +156,7 @@ impl Deriver<'_> {
     }
 
     pub fn scan_again(&mut self, index: CellIx) {
-        let state = Rows::of(&self.view.cache[index].id).row(Section::State, "");
+        let state = Rows::of(&self.view.cache()[index].id).row(Section::State, "");
         self.graph.set_row(self.view, &state, None);
         self.disturb(&state, Cause::Client);
         self.make_dirty(index);
@@ -166,13 +166,13 @@ impl Deriver<'_> {
 
     /// Notes those of the sorted ids that the index covers.
     pub fn note_writes(&mut self, index: CellIx, ids: &[DocId]) {
-        if let Some(range) = self.view.cache[index].indexed_range().cloned() {
+        if let Some(range) = self.view.cache()[index].indexed_range().cloned() {
             self.note_for_index(index, range.among(ids));
         }
     }
 
     pub(super) fn note_for_index<'a>(&mut self, index: CellIx, ids: impl IntoIterator<Item = &'a DocId>) {
-        let rows = Rows::of(&self.view.cache[index].id);
+        let rows = Rows::of(&self.view.cache()[index].id);
         let is_confined = self.view.is_confined(&self.view.names_of(index).0);
         for id in ids {
             #[cfg(feature = "testing")]
@@ -222,13 +222,13 @@ impl Deriver<'_> {
         if let Some(batch) = &self.scheduler[id].attempt_mut().indexing().batch {
             return Ok(batch.clone());
         }
-        let range = self.view.cache[index].indexed_range().cloned();
+        let range = self.view.cache()[index].indexed_range().cloned();
         let (_, name) = self.view.names_of(index);
         let code =
             self.view.program_of_index(index).map(|program| maker_of(program, &name)).unwrap_or_default();
         let (batch, is_demanded) = (self.view.node(index).batch.into(), self.scheduler[id].demanded());
         let (rows, goal) =
-            (Rows::of(&self.view.cache[index].id), Goal { range, batch, is_demanded, after: None });
+            (Rows::of(&self.view.cache()[index].id), Goal { range, batch, is_demanded, after: None });
         let was_scanning = self.scheduler[id].is_scanning();
         let scanned = self.read_for(id, |host| {
             let scanned = scanned_through(host, &rows, &code);
@@ -269,7 +269,7 @@ impl Deriver<'_> {
         index: CellIx,
         goal: Goal,
     ) -> Result<IndexBatch, Halt> {
-        let rows = Rows::of(&self.view.cache[index].id);
+        let rows = Rows::of(&self.view.cache()[index].id);
         let goal = Goal { after: self.scheduler[id].kept_through().clone(), is_demanded: false, ..goal };
         let mut batch = self.read_for(id, |host| pick_batch(host, &rows, &goal))?;
         let last = batch.docs.last().map(|(id, _)| id.clone());
@@ -299,7 +299,7 @@ impl Deriver<'_> {
         if docs.is_empty() {
             return;
         }
-        let rows = Rows::of(&self.view.cache[index].id);
+        let rows = Rows::of(&self.view.cache()[index].id);
         self.scan_again(index);
         for doc in docs {
             let bytes = self.graph.set_row(self.view, &rows.row(Section::Todo, doc), None);
@@ -354,7 +354,7 @@ impl Deriver<'_> {
             self.stall(id, index);
             return Halt::Settled;
         }
-        let rows = Rows::of(&self.view.cache[index].id);
+        let rows = Rows::of(&self.view.cache()[index].id);
         let mut host = self.host(id);
         let indexing = host.attempt.indexing();
         let batch = indexing.batch.clone().expect("the job has a batch");
@@ -374,7 +374,7 @@ impl Deriver<'_> {
                 return Halt::Settled;
             }
         }
-        let is_gone = batch.is_last && self.view.cache[index].indexed_range().is_none();
+        let is_gone = batch.is_last && self.view.cache()[index].indexed_range().is_none();
         if is_gone {
             changed.insert(rows.row(Section::State, ""), None);
         } else if !batch.is_last {
@@ -401,7 +401,7 @@ impl Deriver<'_> {
         let patron =
             (has_caught_up && self.scheduler[id].demanded()).then(|| self.scheduler[id].patron().job);
         if is_gone {
-            let id = self.view.cache[index].id.clone();
+            let id = self.view.cache()[index].id.clone();
             self.remove_node(&id);
         } else if batch.is_last {
             self.graph.list_unsent(self.view, index);

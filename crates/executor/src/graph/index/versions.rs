@@ -39,13 +39,13 @@ impl Deriver<'_> {
         if !batch.iter().any(|(doc, _)| doc.is_derived()) {
             return Ok(false);
         }
-        let errors = Rows::of(&self.view.cache[index].id).range(Section::Errors, "");
+        let errors = Rows::of(&self.view.cache()[index].id).range(Section::Errors, "");
         Ok(!self.read_for(id, |host| host.list_rows(errors, 1, false))?.is_empty())
     }
 
     pub(super) fn retry_index(&mut self, id: JobId, index: CellIx) {
         let (program, name) = self.view.names_of(index);
-        let note = Rows::of(&self.view.cache[index].id).row(Section::Todo, &retry_note(&program, &name));
+        let note = Rows::of(&self.view.cache()[index].id).row(Section::Todo, &retry_note(&program, &name));
         self.scheduler.start_afresh(self.view, id, false);
         self.scan_again(index);
         self.graph.set_row(self.view, &note, None);

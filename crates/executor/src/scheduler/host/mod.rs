@@ -398,13 +398,15 @@ impl Scheduler {
         owner: JobId,
     ) -> RunHost<'a> {
         let job = self.jobs.get_mut(owner.0).expect("the job has not ended");
-        let at = Standpoint { space: &view.lease.name, epoch: view.lease.epoch, seq: view.seq() };
+        let seq = view.seq();
+        let (lease, cache) = view.for_a_run();
+        let at = Standpoint { space: &lease.name, epoch: lease.epoch, seq };
         RunHost {
-            near: view.lease.near.as_deref().map(|leader| (leader, at)),
+            near: lease.near.as_deref().map(|leader| (leader, at)),
             quick_loads: &mut job.quick_loads,
             quick_misses: &mut job.quick_misses,
             loads: &mut self.uncounted_loads,
-            cache: &mut view.cache,
+            cache,
             members,
             graph_version,
             reader: Reader::Job(owner),
