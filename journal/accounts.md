@@ -54,7 +54,28 @@ Four questions about a program became one, `standing`, whose answers are in orde
 - A program that is slower than clients' writes slows the writes that fire it. Nothing tells it from one that is catching up after an outage.
 - An owner that keeps sending to its own failing program fills its own room in the end, at 3.5 times the size. Keeping each payload on a finite disk allows nothing else.
 - Before `finalize` the list of heavy accounts is not stored. Each account then counts as heavy, and none is cut off for growth.
-- The code was meant to shrink, and has not: `rules/room/` and `confined_triggers.rs` had 938 lines at a35585d0, and have about 1,010. The difference is the state between light and cut off, which is what lets a backlog run after an outage.
+- **The code was meant to shrink, and has not.** By `wc -l`, `rules/room/` and `confined_triggers.rs` had 938 lines at a35585d0. They grew to 1,026, and have 971 after the pass below. Four more, `is_confined`, have since moved elsewhere, and only about three are needed just before `finalize`.
+
+## Saying each step once
+
+| It was | Now |
+|---|---|
+| A count asked of each row ten times which family it is of, and settled the accounts after each table | It classifies a row in one place, and settles where it pauses. |
+| Three callers each stored a size, cleared the books or judged them | `store_count` |
+| A wave's confined runs were measured together, and again for each heavy program | Once for each program |
+| Two functions waived the quota, and two served a listing's recount | One each |
+| Three places looked for a pending event in their own way | `pending_event`, in the queue |
+
+That took 55 lines, and changed no answer. The other 33 would each cost a promise or a speed (*reasoned*):
+
+| Could go | Lines | Price |
+|---|---|---|
+| The state between light and cut off | 25 | An outage's backlog fails its program's runs again. |
+| The cache of the books | 6 | Three reads for each question about a program. |
+| What confined programs may risk during a count | 6 | Near the ceiling, one that only overwrites would wait for each count. |
+| Deferring the heaviest programs first | 8 | A light program waits behind a slow neighbour. |
+
+An account's bytes are exact for the rows that the last count saw, except that a deferred change is charged whole to each program that is owed it. Nothing simpler than [the hooks above](#the-second-round) makes them exact between counts.
 
 ## Evidence
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A review listed code that serves only earlier releases' data, and proposed to convert those rows once, in one place. The decoders in `store/src/format/` already do that for each row's layout.
+A review listed code that serves only earlier releases' data, and proposed to convert those rows once, in one place. The module `store/src/format/old/` does that for each row's layout.
 The rest was read for a conversion that loses nothing. None of the conversions below was built.
 
 | Code | A conversion | Why it stays |
