@@ -65,7 +65,6 @@ impl Edit<'_, part::Usage> {
     }
 
     pub fn take_usage(&mut self, report: &Report) -> Result<()> {
-        self.quota().waive();
         if self.header.is_leased_at(report.epoch) {
             self.open_account();
         }
@@ -123,7 +122,6 @@ impl Edit<'_, part::Usage> {
     }
 
     pub fn expire_usage(&mut self) -> Result<()> {
-        self.quota().waive();
         let (now, stored) = (self.setting.now.floor(), self.stored);
         self.header.usage_mut().failing.retain(|it| it.shown_until > now);
         if self.header.cold.usage.sweep_at().is_none_or(|at| at > now) {

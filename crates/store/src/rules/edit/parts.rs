@@ -109,7 +109,7 @@ parts! {
         gathered repeat_feed_mut: bool = holder.repeat_feed;
     }
     Values {
-        calls followed, quota;
+        calls followed;
         header derived_errors_mut: u64 = cold.trouble.derived_errors;
         header failures_uncounted_mut: bool = cold.trouble.failures_uncounted;
         header index_errors_mut: u64 = cold.trouble.index_errors;
@@ -222,7 +222,7 @@ parts! {
         gathered size_row_bytes_mut: usize = quota.size_row_bytes;
     }
     Usage {
-        calls quota;
+        calls;
         header usage_mut: UsagePart = cold.usage;
     }
     Expiry {

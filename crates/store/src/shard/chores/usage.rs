@@ -18,7 +18,10 @@ impl Shard {
         space: &Name,
         usage: &Report,
     ) -> Result<()> {
-        let take = |edit: &mut Edit<'_>| edit.usage().take_usage(usage);
+        let take = |edit: &mut Edit<'_>| {
+            edit.quota().waive();
+            edit.usage().take_usage(usage)
+        };
         match self.life.restores().has_closed(space) {
             true => self.edit_in_any_state(context, space, take),
             false => self.edit_and_stay_open(context, space, take),
@@ -29,8 +32,11 @@ impl Shard {
         let now = context.now.floor();
         for _ in 0..EXPIRIES_PER_TICK {
             let Some(space) = self.chores.usage_expiries.first_due(now) else { return };
-            if let Err(problem) = self.edit_in_any_state(context, &space, |edit| edit.usage().expire_usage())
-            {
+            let expire = |edit: &mut Edit<'_>| {
+                edit.quota().waive();
+                edit.usage().expire_usage()
+            };
+            if let Err(problem) = self.edit_in_any_state(context, &space, expire) {
                 report(context, &space, problem);
                 self.chores.usage_expiries.set(&space, Some(now + RETRY_AFTER));
             }
