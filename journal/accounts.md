@@ -66,9 +66,9 @@ Four questions about a program became one, `standing`, whose answers are in orde
 | Two functions waived the quota, and two served a listing's recount | One each |
 | Three places looked for a pending event in their own way | `pending_event`, in the queue |
 
-That took 55 lines, and changed no answer. The other 33 would each cost a promise or a speed (*reasoned*):
+That took 55 lines, and changed no answer. Three new helpers lie outside the count: `pending_event`, `Problem::overloaded` and `Family::place`, 18 lines together. Other files use the first two. The other 33 would each cost a promise or a speed (*reasoned*):
 
-| Could go | Lines | Price |
+| Could go | Lines, about | Price |
 |---|---|---|
 | The state between light and cut off | 25 | An outage's backlog fails its program's runs again. |
 | The cache of the books | 6 | Three reads for each question about a program. |
