@@ -207,6 +207,11 @@ impl<T> Context<T> {
         reasons.into_iter().flatten().fold(self.host_reluctance, Ord::max)
     }
 
+    /// Whether it has lately given its disk so much that slow syncs say nothing against that.
+    pub fn is_in_bulk(&self) -> bool {
+        self.strain.was_busy_within(self.config.quiet_ms, self.now)
+    }
+
     /// Whether the groups that this node leads get nowhere: its engine stands still, or has taken no new work for very long.
     pub fn is_engine_stuck(&self) -> bool {
         self.strain.is_stuck_for(self.config.stall_ms(), self.now)

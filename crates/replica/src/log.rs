@@ -52,6 +52,8 @@ pub enum LogWrite {
     Clear,
 }
 
+const SYNC_BYTES: usize = 8 << 20;
+
 /// Writes that take effect in order and atomically.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LogBatch {
@@ -61,6 +63,13 @@ pub struct LogBatch {
 }
 
 impl LogBatch {
+    /// How many of those that wait share the next sync. A store hears of its disk only when one ends, and would take
+    /// a whole backlog's for a stuck disk.
+    pub fn next_sync(waiting: &[Self]) -> usize {
+        let before = waiting.iter().scan(0, |sum, batch| Some(std::mem::replace(sum, *sum + batch.bytes())));
+        before.take_while(|&bytes| bytes < SYNC_BYTES).count()
+    }
+
     /// Of its entries.
     pub fn bytes(&self) -> usize {
         let entries = self.writes.iter().filter_map(|(_, write)| match write {
@@ -75,3 +84,20 @@ impl LogBatch {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("cannot write to the disk: {0}")]
 pub struct WriteError(pub String);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backlog_is_synced_in_parts_and_small_batches_together() {
+        let next_sync = |megabytes: &[usize]| {
+            let batch = |size: &usize| {
+                let entry = Entry { index: 1, term: 1, data: vec![0; size << 20].into() };
+                LogBatch { token: 1, writes: vec![(1, LogWrite::Append(vec![entry]))] }
+            };
+            LogBatch::next_sync(&Vec::from_iter(megabytes.iter().map(batch)))
+        };
+        assert_eq!([&[0; 500][..], &[3; 10], &[20, 1], &[1, 20, 1]].map(next_sync), [500, 3, 1, 2]);
+    }
+}

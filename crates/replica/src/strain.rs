@@ -2,7 +2,10 @@
 
 use tidewell_model::Millis;
 
-use crate::Engine;
+use crate::{Config, Engine};
+
+/// A log that takes more than so many times [`Config::pending_bytes`] a second is written in bulk.
+const BULK_RATE: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct Strain {
@@ -15,6 +18,9 @@ pub(crate) struct Strain {
     moved_at: Millis,
     /// When leaders could last take new work.
     open_at: Millis,
+    /// When a log at just that rate would have taken all batches so far, in microseconds.
+    logged_at: u64,
+    bulk_at: Option<Millis>,
 }
 
 impl Strain {
@@ -32,6 +38,20 @@ impl Strain {
             self.full_at = Some(now);
         }
         before != (self.is_full, self.is_brimming)
+    }
+
+    pub fn note_log_batch(&mut self, config: &Config, bytes: usize, now: Millis) {
+        let (now_us, second) = (now * 1_000, 1_000_000);
+        let cost = bytes as u64 * second / (BULK_RATE * config.pending_bytes) as u64;
+        self.logged_at = (self.logged_at.max(now_us) + cost).min(now_us + second);
+        if self.logged_at == now_us + second {
+            self.bulk_at = Some(now);
+        }
+    }
+
+    /// Whether the log was written in bulk, or the engine was full.
+    pub fn was_busy_within(&self, span: Millis, now: Millis) -> bool {
+        self.bulk_at.max(self.full_at).is_some_and(|at| now < at + span)
     }
 
     pub fn was_full_within(&self, span: Millis, now: Millis) -> bool {

@@ -78,7 +78,9 @@ fn harm_that_lasts_is_relieved_whatever_spells_came_before_and_the_cluster_forge
     }
     cluster.run(60_000);
     cluster.take_orders();
+    let led = led_by(&cluster, store(5).id());
     spell(&mut cluster, 5, 100, 15_000);
+    assert!(led_by(&cluster, store(5).id()) >= led);
     // The first five may still be getting their shares back.
     assert!(cluster.take_orders().keys().all(|&(_, reason)| reason == Reason::Share));
     spell(&mut cluster, 6, 500, 20_000);

@@ -120,22 +120,24 @@ pub(crate) fn start(
     Ok(inbox)
 }
 
-/// Everything that gathers during one sync shares the next.
+/// Everything that gathers during one sync shares the next, unless it is a backlog.
 fn write_log(log: &DiskLog, queue: &Mailbox<LogBatch>, inbox: &StoreInbox) -> Result<(), WriteError> {
     time_slice::shorten();
     let (mut batches, mut cpu_time) = (Vec::new(), Duration::ZERO);
     loop {
         queue.take(&mut batches, Duration::from_secs(3_600));
-        let Some(last) = batches.last() else { continue };
-        let began = Instant::now();
-        log.write(&batches)?;
-        let took = began.elapsed();
-        inbox.syncs.observe(took);
-        inbox.mailbox.put(Input::LogSynced(last.token, took));
-        let bytes: usize = batches.drain(..).map(|batch| batch.bytes()).sum();
-        let before = std::mem::replace(&mut cpu_time, thread_cpu_time());
-        // A byte takes about a nanosecond.
-        *inbox.time_in_syncs.lock() += (cpu_time - before).saturating_sub(Duration::from_nanos(bytes as u64));
+        while !batches.is_empty() {
+            let (began, count) = (Instant::now(), LogBatch::next_sync(&batches));
+            log.write(&batches[..count])?;
+            let took = began.elapsed();
+            inbox.syncs.observe(took);
+            inbox.mailbox.put(Input::LogSynced(batches[count - 1].token, took));
+            let bytes: usize = batches.drain(..count).map(|batch| batch.bytes()).sum();
+            let before = std::mem::replace(&mut cpu_time, thread_cpu_time());
+            // A byte takes about a nanosecond.
+            let in_writes = Duration::from_nanos(bytes as u64);
+            *inbox.time_in_syncs.lock() += (cpu_time - before).saturating_sub(in_writes);
+        }
     }
 }
 

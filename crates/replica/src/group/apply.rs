@@ -73,8 +73,8 @@ impl<T> Group<T> {
     /// the engine ahead of the log, which is started afresh from there. A new layout always waits.
     fn may_outrun_log(&self, context: &Context<T>) -> bool {
         let mut unapplied = self.log().cached_after(self.record.applied.index);
-        self.leadership.is_some()
-            && !self.is_swamped(context)
+        // A handover waits for its last entries, and no more follow those.
+        self.leadership.as_ref().is_some_and(|it| it.handover.is_some() || !self.is_swamped(context))
             && unapplied.next().is_some_and(|entry| Reshape::decode(&entry.data).is_none())
     }
 

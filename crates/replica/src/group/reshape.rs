@@ -199,11 +199,15 @@ impl<T> Group<T> {
             self.mark_dirty(context);
         }
         let is_damaged = self.record.contents == Contents::Damaged;
-        let is_slow = self.leadership.as_ref().is_some_and(|leadership| leadership.disk.is_slow());
+        let is_slow = self.leadership.as_ref().is_some_and(|leadership| leadership.disk.is_slow(context));
         if is_slow {
             mark!("a leader's disk is much slower than its followers'");
         }
-        if is_slow || self.plight(context).is_some() {
+        let why = self.plight(context).map(|it| it.1).or(is_slow.then_some("its log syncs slowly"));
+        if let Some(why) = why.filter(|_| self.check_ready().is_ok() && self.can_hand_over(context)) {
+            tracing::info!(group = self.id, why, "handing over without an order");
+        }
+        if why.is_some() {
             self.hand_over(context);
         }
         if self.check_ready().is_err() {
@@ -334,13 +338,20 @@ impl<T> Group<T> {
         }
     }
 
-    /// How badly off this leader is, if it cannot go on.
-    fn plight(&self, context: &Context<T>) -> Option<Reluctance> {
-        if context.draining || context.is_stalled || self.record.contents == Contents::Damaged {
-            Some(Reluctance::Unable)
-        } else {
-            context.is_engine_stuck().then_some(Reluctance::Full)
-        }
+    /// How badly off this leader is, and why, if it cannot go on.
+    fn plight(&self, context: &Context<T>) -> Option<(Reluctance, &'static str)> {
+        let plights = [
+            (context.draining, Reluctance::Unable, "it stops"),
+            (context.is_stalled, Reluctance::Unable, "a thread stands still"),
+            (self.record.contents == Contents::Damaged, Reluctance::Unable, "its copy is damaged"),
+            (
+                context.strain.is_stuck_for(context.config.stall_ms(), context.now),
+                Reluctance::Full,
+                "its engine stands still",
+            ),
+            (context.is_engine_stuck(), Reluctance::Full, "its engine takes no work"),
+        ];
+        plights.into_iter().find(|it| it.0).map(|(_, reluctance, why)| (reluctance, why))
     }
 
     /// The willing voters. Failing those, a leader that cannot go on takes the least reluctant that are better off.
@@ -351,7 +362,7 @@ impl<T> Group<T> {
         };
         // One that is only a beat behind is worth the wait.
         let least = sound(context.config.election_ms).map(|it| it.reluctance).min();
-        let least = least.filter(|&it| it.is_willing() || Some(it) < self.plight(context));
+        let least = least.filter(|&it| it.is_willing() || Some(it) < self.plight(context).map(|it| it.0));
         sound(grace).filter(move |it| Some(it.reluctance) == least).map(|it| it.node)
     }
 

@@ -392,9 +392,11 @@ impl<E: Engine, T> Replicas<E, T> {
             fetches.chain(self.sources.jobs.drain(..).map(Job::Rows)).map(SnapshotJob).collect();
         let mut messages = self.context.peers.take_envelopes(self.context.now);
         messages.retain(|_| self.ousted.is_none() && !self.is_disk_stuck());
+        let Context { log, strain, config, now, .. } = &mut self.context;
+        let log = log.take_batch().inspect(|batch| strain.note_log_batch(config, batch.bytes(), *now));
         Ok(Output {
             messages,
-            log: self.context.log.take_batch(),
+            log,
             flush_engine,
             snapshot_jobs,
             events: std::mem::take(&mut self.context.events),

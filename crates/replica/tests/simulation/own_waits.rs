@@ -6,6 +6,7 @@ use tidewell_replica::{Config, CopyStatus, Engine, Role};
 
 use crate::chaos::tiny;
 use crate::cluster::{Cluster, STEP_MS, id};
+use crate::history::SPACES;
 
 fn slow_snapshots(config: &mut Config) {
     tiny(config);
@@ -218,4 +219,74 @@ fn the_log_that_was_kept_for_a_dead_store_slows_no_writer_for_its_replacement() 
         cluster.step();
         assert!(cluster.begin(0, 0, true), "a writer was held back");
     }
+}
+
+/// A write in each step is then a bulk load.
+fn low_bulk_rate(config: &mut Config) {
+    config.pending_bytes = 2_000;
+}
+
+fn load(cluster: &mut Cluster, span: Millis) {
+    for _ in 0..span / STEP_MS {
+        cluster.offer_write(0);
+        cluster.step();
+    }
+}
+
+fn in_a_bulk_load() -> Cluster {
+    let mut cluster = Cluster::new(1, 3, 1, low_bulk_rate);
+    load(&mut cluster, 3_000);
+    cluster
+}
+
+#[test]
+fn a_leader_whose_syncs_are_slow_for_seconds_of_a_bulk_load_keeps_its_group() {
+    for (sync_ms, span) in [(300, 60_000), (800, 10_000), (2_000, 2_000)] {
+        let mut cluster = in_a_bulk_load();
+        let route = cluster.core(0).route(1);
+        for _ in 0..3 {
+            cluster.nodes[0].least_disk_delay_ms = sync_ms;
+            load(&mut cluster, span);
+            cluster.nodes[0].least_disk_delay_ms = 0;
+            load(&mut cluster, 15_000);
+        }
+        assert_eq!(cluster.core(0).route(1), route, "with syncs of {sync_ms} ms");
+        cluster.check();
+    }
+}
+
+#[test]
+fn a_disk_that_gets_stuck_in_a_bulk_load_has_its_group_handed_over_before_any_election() {
+    let mut cluster = in_a_bulk_load();
+    cluster.nodes[0].disk_is_stuck = true;
+    load(&mut cluster, 3_200);
+    assert!(cluster.leader(1).is_some_and(|leader| leader != 0));
+}
+
+#[test]
+fn a_quiet_group_keeps_its_leader_while_the_log_works_off_another_groups_backlog() {
+    let mut cluster = Cluster::new(1, 3, 6, low_bulk_rate);
+    load(&mut cluster, 3_000);
+    let routes = |cluster: &mut Cluster| Vec::from_iter(cluster.core(0).routes());
+    let before = routes(&mut cluster);
+    for seconds in 1..=6 {
+        cluster.nodes[0].least_disk_delay_ms = 1_000 * seconds;
+        cluster.offer_write(0);
+        cluster.run(1_000);
+    }
+    (1..SPACES).for_each(|space| cluster.offer_write(space));
+    cluster.run(7_000);
+    assert_eq!(routes(&mut cluster), before);
+}
+
+#[test]
+fn half_a_minute_after_a_bulk_load_a_slow_disk_is_noticed_at_once_again() {
+    let mut cluster = in_a_bulk_load();
+    cluster.run(30_000);
+    cluster.nodes[0].least_disk_delay_ms = 300;
+    for _ in 0..20 {
+        cluster.offer_write(0);
+        cluster.run(100);
+    }
+    assert!(cluster.leader(1).is_some_and(|leader| leader != 0));
 }

@@ -34,13 +34,13 @@ impl<T> Group<T> {
         let (synced, committed) = (self.raft.raft_log.persisted, self.raft.raft_log.committed);
         leadership
             .disk
-            .on_beat(context.now, Indexes { last: self.raft.raft_log.last_index(), synced, committed });
-        if leadership.disk.is_slow() {
+            .on_beat(context, Indexes { last: self.raft.raft_log.last_index(), synced, committed });
+        if leadership.disk.is_slow(context) {
             context.slow_until = context.now + context.config.quiet_ms;
         }
-        let moved_at = leadership.disk.moved_at;
-        if context.now - heard.min(moved_at) > 2 * context.config.election_ms {
-            let why = if heard < moved_at { "no quorum answers" } else { "the disk is stuck" };
+        let is_alone = context.now.saturating_sub(heard) > 2 * context.config.election_ms;
+        if is_alone || leadership.disk.is_stuck(context) {
+            let why = if is_alone { "no quorum answers" } else { "the disk is stuck" };
             tracing::warn!(group = self.id, why, "stepping down");
             mark!("a leader steps down for want of a quorum");
             self.raft.become_follower(self.raft.term, raft::INVALID_ID);

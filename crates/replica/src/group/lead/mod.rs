@@ -223,7 +223,12 @@ impl<T> Group<T> {
             self.election.note_candidacy(context, term);
         }
         if leads && self.leadership.is_none() {
-            tracing::debug!(group = self.id, term, "elected");
+            match self.election.lost_leader {
+                Some(lost) => {
+                    tracing::info!(group = self.id, term, ?lost, "elected in a lost leader's place")
+                }
+                None => tracing::debug!(group = self.id, term, "elected"),
+            }
             mark!("a leader is elected");
             context.events.push(Event::Elected { group: self.id, range: self.record.layout.range });
             let leadership = self.leadership.insert(Leadership {
