@@ -92,6 +92,14 @@ pub fn set_manifest_renewal(db: &DB, is_on: bool) {
     set_db_option(db, c"max_manifest_space_amp_pct", if is_on { 0 } else { 500 });
 }
 
+/// A file's writer sends it to the disk in pieces, and waits for each before the next. So it slows down with the disk,
+/// and the log's syncs never queue behind a whole file.
+fn spread_write_out(options: &mut Options) {
+    options.set_bytes_per_sync(MIB as u64);
+    // SAFETY: The options are alive. The binding lacks it.
+    unsafe { ffi::rocksdb_options_set_strict_bytes_per_sync(options.as_raw_ptr(), 1) }
+}
+
 pub fn database(budget: &Budget, create: bool) -> Options {
     let mut blocks = blocks_of_lower_levels();
     blocks.set_block_cache(&Cache::new_hyper_clock_cache(budget.cache_bytes, 0));
@@ -109,8 +117,7 @@ pub fn database(budget: &Budget, create: bool) -> Options {
     options.set_compression_type(Lz4);
     // A flush of no rows may have to wait for the disk, and must not hold up the next.
     options.set_max_write_buffer_number(8);
-    // Spreads a large file's write-out, which would otherwise hold up the log's syncs.
-    options.set_bytes_per_sync(MIB as u64);
+    spread_write_out(&mut options);
     options.set_avoid_unnecessary_blocking_io(true);
     options.set_log_level(LogLevel::Warn);
     options.set_keep_log_file_num(4);
@@ -126,7 +133,7 @@ pub fn new_file() -> Options {
     options.set_prefix_extractor(families());
     // It is soon merged, and most of its rows are read.
     options.set_compression_type(Uncompressed);
-    options.set_bytes_per_sync(MIB as u64);
+    spread_write_out(&mut options);
     options
 }
 

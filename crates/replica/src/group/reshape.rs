@@ -199,7 +199,7 @@ impl<T> Group<T> {
             self.mark_dirty(context);
         }
         let is_damaged = self.record.contents == Contents::Damaged;
-        let is_slow = self.leadership.as_ref().is_some_and(|leadership| leadership.disk.is_slow(context));
+        let is_slow = self.leadership.as_ref().is_some_and(|leadership| leadership.disk.is_slow());
         if is_slow {
             mark!("a leader's disk is much slower than its followers'");
         }
@@ -340,15 +340,14 @@ impl<T> Group<T> {
 
     /// How badly off this leader is, and why, if it cannot go on.
     fn plight(&self, context: &Context<T>) -> Option<(Reluctance, &'static str)> {
+        let is_nearly_stuck = self.leadership.as_ref().is_some_and(|it| it.disk.is_nearly_stuck(context));
+        let stands_still = context.strain.is_stuck_for(context.config.stall_ms(), context.now);
         let plights = [
             (context.draining, Reluctance::Unable, "it stops"),
             (context.is_stalled, Reluctance::Unable, "a thread stands still"),
+            (is_nearly_stuck, Reluctance::Unable, "its log has ended no sync for seconds"),
             (self.record.contents == Contents::Damaged, Reluctance::Unable, "its copy is damaged"),
-            (
-                context.strain.is_stuck_for(context.config.stall_ms(), context.now),
-                Reluctance::Full,
-                "its engine stands still",
-            ),
+            (stands_still, Reluctance::Full, "its engine stands still"),
             (context.is_engine_stuck(), Reluctance::Full, "its engine takes no work"),
         ];
         plights.into_iter().find(|it| it.0).map(|(_, reluctance, why)| (reluctance, why))

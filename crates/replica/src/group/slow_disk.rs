@@ -47,9 +47,13 @@ impl DiskWatch {
         };
     }
 
-    /// Its leader then hands over, which costs less than the election that follows a stuck disk.
-    pub fn is_slow<T>(&self, context: &Context<T>) -> bool {
-        self.evidence >= SLOW_AT || self.still_for(context) > 3 * context.config.election_ms
+    pub fn is_slow(&self) -> bool {
+        self.evidence >= SLOW_AT
+    }
+
+    /// A handover costs less than the election that would follow.
+    pub fn is_nearly_stuck<T>(&self, context: &Context<T>) -> bool {
+        self.still_for(context) > 3 * context.config.election_ms
     }
 
     pub fn is_stuck<T>(&self, context: &Context<T>) -> bool {

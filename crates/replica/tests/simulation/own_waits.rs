@@ -259,7 +259,12 @@ fn a_leader_whose_syncs_are_slow_for_seconds_of_a_bulk_load_keeps_its_group() {
 fn a_disk_that_gets_stuck_in_a_bulk_load_has_its_group_handed_over_before_any_election() {
     let mut cluster = in_a_bulk_load();
     cluster.nodes[0].disk_is_stuck = true;
-    load(&mut cluster, 3_200);
+    load(&mut cluster, 1_000);
+    // Both followers are then reluctant.
+    (1..3).for_each(|node| cluster.nodes[node].disk.engine.clog(true));
+    load(&mut cluster, 100);
+    (1..3).for_each(|node| cluster.nodes[node].disk.engine.clog(false));
+    load(&mut cluster, 2_100);
     assert!(cluster.leader(1).is_some_and(|leader| leader != 0));
 }
 

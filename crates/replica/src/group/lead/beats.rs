@@ -35,7 +35,7 @@ impl<T> Group<T> {
         leadership
             .disk
             .on_beat(context, Indexes { last: self.raft.raft_log.last_index(), synced, committed });
-        if leadership.disk.is_slow(context) {
+        if leadership.disk.is_slow() || leadership.disk.is_nearly_stuck(context) {
             context.slow_until = context.now + context.config.quiet_ms;
         }
         let is_alone = context.now.saturating_sub(heard) > 2 * context.config.election_ms;
