@@ -53,6 +53,8 @@ The first guided run's tail was not traced.
 A function that has changed is compiled as before. **A new compiler, version number or set of dependencies renames every function**, and the whole gain is then gone until `scripts/train` has run again.
 Someone who builds with a later Rust than the profile's gets the plain speed unless they train. RocksDB and the JavaScript engine are not guided.
 
+On top of the profile, one unit of code generation, direct calls and split functions [gained nothing](a-dearer-event.md#the-compiler).
+
 ## Wrong guesses
 
 - At first, that a profile would give 10 to 15%. It gave almost nothing while other costs were larger.

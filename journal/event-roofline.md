@@ -1,7 +1,7 @@
 # What is left to an event's roofline
 
 A saturated `tidewell` event was to cost 160 µs, against a [roofline](three-machines.md#the-roofline-term-by-term) of 100. After [the seven steps](the-steps-together.md) its threads took
-210 on twelve quiet cores. With later features it took 220 and 226 on six cores of a busy machine, and with [trails](trails.md) 183 and 198, in runs too short for much compaction. **So the target is missed by about 40 µs.** This entry says where they are.
+210 on twelve quiet cores. With later features it took 220 and 226 on six cores of a busy machine, and with [trails](trails.md) 183 and 198, in runs too short for much compaction. **So the target is missed by about 40 µs.** This entry says where they are, and [where they are at 0.6.0](#the-distance-at-060).
 
 ## Against a35585d0
 
@@ -28,7 +28,44 @@ At 50,000 the lanes took 110 µs, compaction 16, clients, Raft and write-back 13
 | | After | 188, 192, 236 | 43, 86, missed | 77, 131, missed |
 
 The last run missed 7.5% of its events. Its host withheld 15 s of CPU time, against 4 at most in the others.
-The causes are not told apart. The same commits brought [ticks for late lanes](where-the-time-goes.md#what-shortens-it), which an earlier trial put at 0 to 4%, the notes that traces keep, and calls that wait for the disk beside their lanes.
+[The usual suspects are cleared](a-dearer-event.md): the features' own functions take 1%, and the rest is not explained.
+
+## The distance at 0.6.0
+
+**An event takes about 230 µs at 25,000 a second, against an aim of about 180 there and a roofline of 100.** 50,000 a second held within the limits in one run of three, for 30 s. An event sends 2.7 KB between nodes, against an aim of 1.8.
+
+This is one flat profile of `fccc41ce`, built as releases are, on three nodes of four cores at 25,000 events a second, [beside another cluster](a-dearer-event.md#method). It has 15 s, and about 140,000 samples. Sampling and that hour's host added about 7%.
+Functions are sorted into terms by their names, and what was inlined goes with its caller. At this rate rounds are shorter than in the saturated [table further down](#term-by-term), so each event finds colder caches.
+
+| Term | Roofline | Found, µs | Of which |
+|---|---|---|---|
+| Sandbox | 25 | 46 | The guest 26; restoring and resetting memory 9; values to and from text 5; calls and finding the code 6 |
+| Scheduler and rules | 20 | 64 | The remainder of the lanes, in hundreds of functions. The largest has 3. |
+| Fetching their data ahead | 0 | 6 | |
+| Copying, the allocator and the kernel on lanes | 0 | 27 | Copying and comparing 12; the allocator 4; the kernel 11 |
+| Reads of RocksDB | 0 | 15 | On lanes 11, of which filters have 3; the readers' threads 4 |
+| Client I/O, and TLS between nodes | 10 | 27 | Clients 19, of which the kernel has 3; links 8, of which it has 4 |
+| Replication | 10 | 39 | Pending writes and packing 3; Raft's thread 26, of which the kernel has 8 and copying 4; the log 9 |
+| Three copies of state | 35 | 24 | Indexing 7; write-back 17. The run ended before compaction, which adds 13 to 16. |
+| **All** | **100** | **248** | |
+
+Half of the distance is around the scheduler and the rules, and a fifth in replication. With call stacks, no caller of `memcpy`, the allocator or a B-tree has over 0.7% of the node, so we found no local change that a timing could show.
+
+### What was planned for the path, and what is built
+
+| Step | |
+|---|---|
+| Builds guided by a profile | [Built](build-flags.md) |
+| One pass: one table of spaces and programs, one record for an event from post to answer, and one batch for each space and round | **Not built.** The code is [in parts](parts-of-the-rules.md), rules [run in place](rules-in-place.md), and a late lane keeps its visits. But an event still passes the same stages, with 48 look-ups by name where 5 would do. This is the step that bears on the largest term. |
+| Followers that apply late and in bulk | [Built, and removed](followers-apply.md): no gain |
+| Followers that take the leader's files | **Not built.** That trade-off is settled only on paper. |
+| A key and its outcome in one row; no rows for idle pairs | **[Not built](what-an-event-leaves.md).** A model of each showed too little gain, or a weaker promise. |
+| Deltas, on the link alone | **Not built.** They are the only known way to 1.8 KB, and [cost CPU](costs-follow-load.md#what-is-still-missed). |
+| Effects, receipts and updates that gather for each node | [Built](costs-follow-load.md) |
+| No read of the disk on a lane | Built for loads and for a call's first rows. [Rare reads remain](waiting-for-the-disk.md#what-still-reads-the-disk-on-a-lane). |
+| Rounds by the tick, or sealing at once | [Both built](costs-follow-load.md#by-the-tick-or-at-once). The tick stays. |
+
+So the aims for CPU and bytes are missed with steps still untried, and not because the design is exhausted.
 
 ## Method
 
