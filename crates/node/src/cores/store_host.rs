@@ -229,9 +229,11 @@ impl<E: Engine> StoreHost<E> {
             Message::NearlyFull => tell_all(&mut self.news, || Item::NearlyFull(from)),
             Message::ShortOfRoom => self.change_logs.on_short_of_room(from, now),
             Message::Changes { id, ask } => match self.replicas.leader_of(ask.track.hash()) {
-                Some(mut leader) => leader.hold(
-                    Action::Read(ReadJob::on_this_copy(from, id, None, Request::Changes(ask, None))).into(),
-                ),
+                Some(mut leader) => {
+                    let is_hasty = ask.is_hasty;
+                    let job = ReadJob::on_this_copy(from, id, None, Request::Changes(ask, None));
+                    if is_hasty { self.reads.push(job) } else { leader.hold(Action::Read(job).into()) }
+                }
                 None => self.redirect(from, id, ask.track.hash()),
             },
             Message::Succession(message) => self.succession.receive(now, from, *message),

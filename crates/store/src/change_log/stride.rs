@@ -59,12 +59,16 @@ struct Walk<'a> {
     haul: Haul<'a>,
 }
 
-/// `shard` and `era` must be those of the snapshot itself, which must hold all that has been confirmed.
+/// `shard` and `era` must be those of the snapshot itself, which must hold all that has been confirmed unless the ask is hasty.
 pub fn take_stride(view: &dyn View, ask: &Ask, shard: HashRange, era: Era) -> Result<Stride> {
     let (head, mut track) = (Head::read(view, shard.first)?.unwrap_or_default(), ask.track.clone());
     let (is_same_era, mut upper) = (track.era.is_none_or(|it| it == era), Vec::new());
+    if ask.is_hasty && (track.era != Some(era) || !track.stretches.is_empty()) {
+        return Ok(Stride::Unsure);
+    }
     let position = match track.position {
         Some(it) if it.log == shard.first && it.row <= head.last_row && (it.row > 0 || is_same_era) => it,
+        _ if ask.is_hasty => return Ok(Stride::Unsure),
         None if is_same_era => {
             upper.extend(
                 track
@@ -87,6 +91,7 @@ pub fn take_stride(view: &dyn View, ask: &Ask, shard: HashRange, era: Era) -> Re
     let stop = walk.follow(&head, shard.last)?;
     let Walk { mut track, position, upper, mut haul, .. } = walk;
     match stop {
+        Stop::Astray | Stop::Gap if ask.is_hasty => return Ok(Stride::Unsure),
         Stop::Astray => return Ok(astray()),
         Stop::Gap if !is_same_era => return Ok(astray()),
         Stop::Gap => {

@@ -30,10 +30,14 @@ fn world() -> World {
 
 /// One stride, which ends with its first row or document. `None` if the track is astray.
 fn stride(world: &mut World, track: &mut Track) -> Option<Vec<String>> {
+    stride_with(world, track, false)
+}
+
+fn stride_with(world: &mut World, track: &mut Track, is_hasty: bool) -> Option<Vec<String>> {
     let (mut scribe, _) = Scribe::open(&world.disk, HashRange::ALL, leadership(world.route.term), 0);
     scribe.hear(world.shard.change_log_terms());
     std::mem::take(&mut world.disk.annexes).iter().for_each(|it| scribe.append(&mut world.disk, it, 0));
-    let ask = Box::new(Ask { prefix: "t-".into(), track: track.clone(), weight: 1 });
+    let ask = Box::new(Ask { prefix: "t-".into(), track: track.clone(), weight: 1, is_hasty });
     let request = Request::Changes(ask, Some((HashRange::ALL, Era::of(world.route.generation))));
     let job = ReadJob::on_this_copy(NodeId(9), world.call_id(), None, request);
     let Message::Reply { result: Ok(Response::Changes(stride)), .. } =
@@ -41,6 +45,9 @@ fn stride(world: &mut World, track: &mut Track) -> Option<Vec<String>> {
     else {
         return Some(vec!["Refused".into()]);
     };
+    if *stride == Stride::Unsure {
+        return Some(vec!["Unsure".into()]);
+    }
     let Stride::Taken { records, mut tracks, .. } = *stride else { return None };
     *track = tracks.remove(0).0;
     let describe = |record: Record<'_>| {
@@ -97,4 +104,19 @@ fn a_space_that_is_restored_while_its_state_is_being_read_is_waited_for_and_come
     step(world, PutBack::Open);
     assert_eq!(strides(world, track, 10), "Reset [], State [b]");
     assert_eq!(strides(world, late, 10), "State [b]");
+}
+
+#[test]
+fn a_hasty_ask_gets_only_rows_of_the_log_and_a_copy_that_is_behind_resets_nothing() {
+    let (world, track) = (&mut world(), &mut Track::unread(HashRange::ALL, None, false));
+    let hasty = |world: &mut World, track: &mut Track| stride_with(world, track, true).unwrap().concat();
+    world.put("t-1", "a", "1");
+    assert_eq!(hasty(world, track), "Unsure");
+    assert_eq!(strides(world, track, 10), "State [a]");
+    let behind = world.disk.clone();
+    world.put("t-1", "b", "1");
+    assert_eq!(hasty(world, track), r#"Commit ["b"]"#);
+    world.disk = behind;
+    assert_eq!(hasty(world, track), "Unsure");
+    assert_eq!(stride(world, track), None);
 }

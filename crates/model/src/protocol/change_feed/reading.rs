@@ -7,7 +7,7 @@ use bytes::Bytes;
 use super::{Ask, Cursor, Stride, Track};
 use crate::{ApiError, SpaceHash, Text};
 
-/// Each answer waits until its leader has confirmed that it leads. So all that fill a page are asked for together.
+/// All strides that fill a page are asked for together.
 const ASKED_AT_ONCE: usize = 16;
 /// The state of so many shards is read at a time, since a cursor names a document for each.
 const STATES_AT_ONCE: usize = 4;
@@ -20,8 +20,11 @@ pub struct Reading {
     prefix: Text,
     full_weight: usize,
     due: VecDeque<Track>,
-    /// Each with the weight that is kept free for it.
-    asked: Vec<(Track, usize)>,
+    asked: Vec<Ask>,
+    /// A consumer that is behind need not wait for leaders to confirm that they lead, until no shard seems to have more.
+    is_hasty: bool,
+    /// Those that seem to lack nothing.
+    unconfirmed: Vec<Track>,
     /// Those that lack nothing, and those whose shard has failed.
     done: Vec<Track>,
     records: Vec<Bytes>,
@@ -47,13 +50,27 @@ impl Reading {
     pub fn new(mut cursor: Cursor, prefix: Text, full_weight: usize) -> Self {
         let mut due = VecDeque::from(std::mem::take(&mut cursor.tracks));
         due.rotate_left(cursor.turn);
-        let (asked, done, records, weight, error, is_astray) = Default::default();
-        Self { cursor, prefix, full_weight, due, asked, done, records, weight, error, is_astray }
+        let is_hasty = !cursor.is_current;
+        let (asked, unconfirmed, done, records, weight, error, is_astray) = Default::default();
+        Self {
+            cursor,
+            prefix,
+            full_weight,
+            due,
+            asked,
+            is_hasty,
+            unconfirmed,
+            done,
+            records,
+            weight,
+            error,
+            is_astray,
+        }
     }
 
     /// To be sent to the leader of its track's hash. Each needs an answer before the page can be finished.
     pub fn next_ask(&mut self) -> Option<Ask> {
-        let taken = self.weight + self.asked.iter().map(|(_, weight)| weight).sum::<usize>();
+        let taken = self.weight + self.asked.iter().map(|it| it.weight).sum::<usize>();
         let (full, places) = (self.full_weight, ASKED_AT_ONCE - self.asked.len());
         let room = full.saturating_sub(taken);
         // The rest of a page that is half full is not worth another wait.
@@ -61,21 +78,22 @@ impl Reading {
             return None;
         }
         let begun = self.due.iter().chain(&self.done).filter(|it| it.has_begun_a_space()).count();
-        let reading_state = begun + self.asked.iter().filter(|(it, _)| !it.stretches.is_empty()).count();
+        let reading_state = begun + self.asked.iter().filter(|it| !it.track.stretches.is_empty()).count();
         let may_go =
             |it: &Track| it.stretches.is_empty() || it.has_begun_a_space() || reading_state < STATES_AT_ONCE;
         let track = self.due.remove(self.due.iter().position(may_go)?)?;
         let sharing =
             if track.stretches.is_empty() { places } else { STATES_AT_ONCE }.min(1 + self.due.len());
         let weight = (room / sharing).clamp(full / ASKED_AT_ONCE, full / FEWEST_STRIDES_PER_PAGE);
-        self.asked.push((track.clone(), weight));
-        Some(Ask { prefix: self.prefix.clone(), track, weight })
+        let is_hasty = self.is_hasty && track.position.is_some() && track.stretches.is_empty();
+        self.asked.push(Ask { prefix: self.prefix.clone(), track, weight, is_hasty });
+        self.asked.last().cloned()
     }
 
     /// For the ask whose track's range begins at `first`.
     pub fn on_answer(&mut self, first: SpaceHash, answer: Result<Stride, ApiError>) {
-        let at = self.asked.iter().position(|(it, _)| it.range.first == first).expect("it was asked");
-        let (track, _) = self.asked.remove(at);
+        let at = self.asked.iter().position(|it| it.track.range.first == first).expect("it was asked");
+        let Ask { track, is_hasty, .. } = self.asked.remove(at);
         match answer {
             // Each stride may end with a large commit.
             Ok(Stride::Taken { .. }) if self.weight >= 2 * self.full_weight => self.due.push_front(track),
@@ -83,14 +101,27 @@ impl Reading {
                 self.records.extend((!records.is_empty()).then_some(records));
                 self.weight += weight;
                 for (track, is_current) in tracks {
-                    if is_current { self.done.push(track) } else { self.due.push_back(track) }
+                    match is_current {
+                        true if is_hasty => self.unconfirmed.push(track),
+                        true => self.done.push(track),
+                        false => self.due.push_back(track),
+                    }
                 }
             }
             Ok(Stride::Astray) => self.is_astray = true,
+            Ok(Stride::Unsure) => {
+                self.is_hasty = false;
+                self.due.push_front(track);
+            }
             Err(error) => {
                 self.error = Some(error);
                 self.done.push(track);
             }
+        }
+        // With an error, the page cannot bring the consumer up to date.
+        if self.due.is_empty() && self.asked.is_empty() && self.error.is_none() {
+            self.is_hasty = false;
+            self.due.extend(self.unconfirmed.drain(..));
         }
     }
 
@@ -100,9 +131,11 @@ impl Reading {
         if self.is_astray {
             return Ok(Page::Astray);
         }
-        let (is_current, first) =
-            (self.due.is_empty() && self.error.is_none(), self.due.front().map(|it| it.range));
-        let mut tracks = Vec::from_iter(self.done.into_iter().chain(self.due));
+        let (is_current, first) = (
+            self.due.is_empty() && self.unconfirmed.is_empty() && self.error.is_none(),
+            self.due.front().map(|it| it.range),
+        );
+        let mut tracks = Vec::from_iter(self.done.into_iter().chain(self.unconfirmed).chain(self.due));
         tracks.sort_by_key(|it| it.range.first);
         if let Some(error) = self.error.filter(|_| self.records.is_empty() && first.is_none()) {
             return Err(error);
@@ -158,6 +191,37 @@ mod tests {
         let (mut cursor, mut lacking) = (with_tracks(16), [0; 16]);
         lacking[15] = FULL / 2;
         assert_eq!(read_page(&mut cursor, &mut lacking), [FULL / 16, FULL / 4, 3 * FULL / 16]);
+        assert!(!cursor.is_current);
+        assert_eq!(read_page(&mut cursor, &mut lacking), [0, 0]);
         assert!(cursor.is_current);
+    }
+
+    #[test]
+    fn only_confirmed_answers_bring_a_consumer_up_to_date_and_a_failed_shard_is_told() {
+        let at_end = |ask: &Ask| {
+            Ok(Stride::Taken { records: Bytes::new(), weight: 0, tracks: vec![(ask.track.clone(), true)] })
+        };
+        let read = |of_first: &dyn Fn(&Ask) -> Result<Stride, ApiError>| {
+            let (mut reading, mut haste) = (Reading::new(with_tracks(2), Text::default(), FULL), Vec::new());
+            while let Some(ask) = reading.next_ask() {
+                haste.push(ask.is_hasty);
+                let first = ask.track.range.first;
+                reading.on_answer(first, if first == 0 { of_first(&ask) } else { at_end(&ask) });
+            }
+            (
+                haste,
+                reading
+                    .finish()
+                    .ok()
+                    .map(|page| matches!(page, Page::Records { next, .. } if next.is_current)),
+            )
+        };
+        assert_eq!(read(&at_end), (vec![true, true, false, false], Some(true)));
+        let behind = |ask: &Ask| if ask.is_hasty { Ok(Stride::Unsure) } else { at_end(ask) };
+        assert_eq!(read(&behind), (vec![true, false, false], Some(true)));
+        assert_eq!(
+            read(&|_| Err(ApiError::new(crate::ErrorCode::Unavailable, "down"))),
+            (vec![true, true], None)
+        );
     }
 }

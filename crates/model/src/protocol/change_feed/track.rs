@@ -65,6 +65,9 @@ pub struct Ask {
     pub track: Track,
     /// The answer ends with the row or document that takes it past this weight.
     pub weight: usize,
+    /// It is answered at once, without the leader having confirmed that it leads. So the answer has only rows of the log,
+    /// which are committed, and a track that seems to lack nothing may yet do.
+    pub is_hasty: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,6 +80,8 @@ pub enum Stride {
     },
     /// The track is of a history that the shard does not have, so the consumer may hold spaces of which nobody knows.
     Astray,
+    /// To a hasty ask whose track does not simply go on in this copy's log. The copy may be behind.
+    Unsure,
 }
 
 impl Track {
