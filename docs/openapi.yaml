@@ -788,7 +788,7 @@ paths:
                           properties:
                             name: { type: string }
                             perSecond: { type: [number, "null"] }
-                            atOnce: { type: [integer, "null"] }
+                            atOnce: { type: [integer, "null"], format: int64 }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/spaces/{space}/requests/{id}:
