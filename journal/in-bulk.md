@@ -44,6 +44,9 @@ At first the log could be cut between those edits. A leader that died with half 
 
 Those are events a second, and the handlers kept up. Two more runs gave 29,463 to 35,424 for batches of 1,000. Each batch takes a round trip and a commit, so small ones are bound by those.
 
+On eight quiet cores, with a sync of 0.8 ms, batches of 100 gave 6,900 to 7,500 at that distance and 10,900 to 12,800 at none. Single events gave 81 to 89, and 140 to 194. So a batch of 100 takes only 2 to 3 ms longer than one event, and no cheaper batch would reach 10,000 at 3 ms.
+That needs batches of about 200, or several under way that each name the key of the one before. The second was not built: it adds a state of waiting to the leader, for what a larger batch gives already.
+
 5,000 failures were queued again in 0.3 s, but then took 6.1 s to run. A retry loads the seed of its first run, and a program's events wait for each other, so each cost a round trip to the store.
 A retry that must load its seed now asks for those of the next 63 too. All 5,000 have then run after 0.29 and 0.34 s.
 

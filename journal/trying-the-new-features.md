@@ -50,14 +50,24 @@ Few of these were in the engine. Most lay where two features meet, or on the way
 | 300 requests with `atOnce: 1` | 3.8 s, before a wait between them was removed |
 | 300 requests a second apart, in the test kit | 0.9 s |
 
+## Mended afterwards
+
+| Find | Outcome |
+|---|---|
+| An empty `after=` over HTTP began again without a reset. | It gets 400. The command, the npm package and the lab all sent it for their first page, so each had hidden it. |
+| A space with a hotfix counted as having its release. | Its record names the programs that it has replaced or removed, and it is counted as `patched`. To compare the programs at each count (*reasoned*) would read 90,000 rows five times a second during a rollout. |
+| A rollback set the bad release's failures to 0. | A space keeps a small row with the range of numbers and the count of each earlier release's failures. The old figure was an estimate from two numbers, which was also wrong once new failures were dismissed beside old ones. The counts are not in the release's record, since a step of 250 retries would write its configs 250 times. |
+| Failures were retried space by space. | `failures retry --all --prefix` takes 16 spaces at a time. The console's count leads to the spaces. |
+| A trace in the test kit mixed two clocks. | Stamping its notes with the test's time was not enough: that moves on before a commit ends, and a timer's run then took a day. A step there now ends when it is judged. |
+| `advance` did not wait for a rollout. | It does, but not for a space that has refused. |
+| A request that was given up had no error in its trace, and listed ones had no key or limit. | They have. |
+| `changes` during an interrupted restore, and a dry run on a full disk, spoke of a write that may have taken effect. | No `GET` does. A dry run has no key, and gives its reason after 5 s. |
+| A restore's error named `.releases`. The console's history had codes. | Both have words. The node now makes the history's sentences, for the command too. |
+| A change of settings that is repeated without a key can undo a later one. | Nothing was changed: the command and the npm package give each a key, and Python and the console make none. Over plain HTTP the key is the caller's, as for any write. |
+| Giving up the library's shard was untested. | It did what the manual says: events fail with `load_failed` until the project is deployed again. |
+
 ## What is left
 
-- After a bad release, failures are retried space by space: `failures retry --all` has no `--prefix`. A rollback also sets the release's count of failures to 0, and the console's count does not lead to the spaces.
-- A space that has been given its own source counts as having its release.
-- `tidewell queue requests` shows neither a request's limit nor its key, so nothing says why 13,000 are waiting.
-- A request that is given up has its last status only in the error's message, and in a trace no error.
-- In the test kit, a trace mixes the test's time with the real one, so its `commit` can be years long. `advance` does not wait for a rollout.
-- On a full disk, `deploy --prefix --dry-run` tries for 30 s, and then speaks of a write that may have taken effect.
-- The console's history shows codes such as `share`, where the command has sentences.
+- A request that is given up has its last status in the error's message and in its trace, but in no field of the reply.
 
 Not tried: splits under a feed, a real collector or hosted provider, upgrades, and any load near the targets.
