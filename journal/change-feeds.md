@@ -35,11 +35,39 @@ It has a **track** for each log: a range of hashes, a row's number, and the lead
 | The shard has lost commits, and numbers others alike. | Each row names the author of the one before. A log gets an empty first row at once, so an idle shard has an author too. Where no row is left to ask, the era must be the same. |
 | Then the consumer may have spaces of which the cluster knows nothing. | A reset without a space. An error would be safer for a careless consumer, but needs a person. So each space that exists gets its own reset as well. |
 | A lane has yet to hear of the feed. | Before a first cursor is made, every lane must have committed the [settings](settings.md). |
-| A copy that lags takes a cursor for one of another history. | Only the leader answers, after it has confirmed that it leads. That also makes `more: false` a promise. |
+| A copy that lags takes a cursor for one of another history. | Only the leader says so, after it has confirmed that it leads. That also makes `more: false` a promise. |
 | The log fills the disk, and writers are refused. | A quarter of the disk is its bound. A store also warns its leaders well before it is nearly full, and they drop all but 10 s. |
 | The planner splits a shard for its size, and the log stays in the lower half. | The size that it is told leaves the log out. |
 
 A waiting consumer polls the shards, 5 ms apart for each and at most 300. To park its calls at the leaders (*reasoned*) would leave one at each shard that did not answer first.
+
+## How fast one consumer reads
+
+[On nine machines](nine-machines.md), a consumer that had been away for 33 s had not caught up after 116 s. We blamed its machine. But an event makes 1.6 KB of JSON, so 25,000 a second are 40 MB/s and the aim is 120.
+And one consumer could read little more than 40 anywhere, since it did everything in turn: two rounds of asking shards, each of which waited for a commit, then the rendering, the transfer and its own parsing. It was busy for 16% of the time.
+Earlier runs had hidden that by stating a multiple of a lower rate, so the benchmark now gives bytes too.
+
+Three nodes of two cores each took 8,000 events a second, and committed in 25 to 45 ms. Relays gave all links a round trip of 2.4 ms, and the consumer's 2.5 Gbit/s. It was away for 10 s. Each figure is one run, and other work shared the machine.
+
+| | MB/s while catching up | ms for a page of 6.5 MB |
+|---|---|---|
+| Before | 46, 66 | 145, 98 |
+| All of a page's strides are asked for together, and a page begins with its cursor, so the next is asked for while it arrives | 84, 98, 107, 125 | 75, 66, 64, 54 |
+| The same with two pages ahead, and with three | 78, and 138 | 87, and 48 |
+| **One ahead, and a consumer that is behind gets rows without a leader's confirmation** | 118, 148 | 58, 44 |
+
+More pages ahead showed no gain beyond the noise. At rest, on the last build, `tidewell changes` read 170 to 175 MB/s with asking ahead and 70 to 95 without, so that step alone doubles it.
+The npm package, which asks ahead too, read 64 to 78. So a consumer in Node.js needs two parts or more for the aim, and so will one in Python, which does not ask ahead.
+
+| Choice | Reason |
+|---|---|
+| The cursor is at the start of the body | In a header (*reasoned*), one of 72 shards would be half of what nginx allows by default. A node that reads ahead by itself (*reasoned*) would keep pages for consumers that may never ask. |
+| A client checks that the page which it asked for early follows the one that it got | A second attempt at a broken page can end at another cursor. |
+| Room in a page is kept for each ask | Before, up to 19 strides were read for a page that took 16, and a page of "4 MiB" had up to 8. It is now called 8. |
+| A **hasty** ask gets only rows of the log | Those are committed in any copy, and each names the author of the one before. A reset, state, and `more: false` still need a confirmed leader, so a copy that is behind can only be `Unsure`. |
+| No compression (*reasoned*) | The link was not the bound, and gzip at 120 MB/s takes most of a server's core. |
+
+In nine such runs, the p99 of the lag was 250 to 350 ms but once 902, and the feed took 4 to 12% more CPU, 7% at the median.
 
 ## What checks it
 
@@ -115,6 +143,6 @@ A cursor takes about 30 characters for each shard of its part, whatever the numb
 
 - While a feed covers a space, each written document is stored once more, compressed, on all three copies. That does not count towards the space's size. Other spaces pay nothing, and no writer waits for a consumer. [The benchmarks](../docs/benchmarks.md) have figures.
 - Changes are dropped sooner once they take a quarter of a store's disk. If a store is within 5% of [being full](../docs/limits.md#disk), or 4 GiB on a large disk, its shards keep only their last 10 s or 1 MiB. Writers that fill more than that margin within 10 s can still get a retryable 429 for a few seconds. `sum(tidewell_change_log_bytes)` is the size of one copy of them.
-- A cluster has at most 64 feeds. A page ends soon after 4 MiB, and may exceed that by a commit.
+- A cluster has at most 64 feeds. A page has up to 8 MiB, and may exceed that by its last commits.
 - The reading of a shard's state waits at a space that is being restored. Once nothing else is left to give, a page fails with an error that names the space.
 - A stored document that is [malformed](../docs/recovery.md#malformed-rows) stops the reading of its shard's state with `load_failed`, until it is written again.
