@@ -14,11 +14,6 @@ use tidewell_model::{HashMap, Millis, Name};
 const SPAN: Millis = 1_000;
 /// Fewer refusals in it cost little, and are all left to the leaders.
 const FEW_REFUSALS: f32 = 300.0;
-/// The least and the longest hold of a repeat's refusal, and few refusals.
-pub static TRIAL: std::sync::LazyLock<[u64; 3]> = std::sync::LazyLock::new(|| {
-    let text = std::env::var("TIDEWELL_TRIAL").unwrap_or("0,0,300".into());
-    Vec::from_iter(text.split(',').map(|it| it.parse().unwrap())).try_into().unwrap()
-});
 const SPARE_POSTS: f32 = 2.0;
 const MOST_SPACES: usize = 50_000;
 
@@ -71,15 +66,11 @@ impl Floods {
         (until > 0).then(clock).filter(|&now| now < until)
     }
 
-    pub fn waited(&self, now: Millis, ticket: RequestTag) -> Millis {
-        self.tally.lock().seniority.waited(ticket, now)
-    }
-
     /// If so, the post must be refused.
     pub fn bars(&self, now: Millis, space: &Name, ticket: RequestTag) -> bool {
         let Tally { all, spaces, seniority, .. } = &mut *self.tally.lock();
         let Some(own) = spaces.get_mut(space).map(|it| it.at(now)) else { return false };
-        let is_barred = all.at(now).refused > FEW_REFUSALS.min(TRIAL[2] as f32)
+        let is_barred = all.at(now).refused > FEW_REFUSALS
             && own.refused > own.taken + SPARE_POSTS
             && own.passed_on > own.depth() * seniority.advantage(ticket, now);
         if is_barred {

@@ -49,15 +49,9 @@ pub async fn post(scope: &Scope<'_>, program: &str, stream: &str, body: &mut Upl
     let cause = scope.cause();
     let ticket = RequestTag::new(scope.space.space_hash(), &user, key.as_deref());
     let request = Request::Post { program, stream, payload, user, key, wait, cause };
-    let floods = &scope.gateway.floods;
-    let trying =
-        floods.now_if_any(|| scope.gateway.backend.mono()).map_or(0, |now| floods.waited(now, ticket));
-    let answer = ask_unless_flooding(scope, request, ticket).await.inspect_err(crate::rest::note_error);
-    if trying > 0 && answer.as_ref().is_err_and(|error| error.code == ErrorCode::OverItsShare) {
-        let [least, most, _] = *crate::floods::TRIAL;
-        sleep(Duration::from_millis(trying.clamp(least, most))).await;
-    }
-    let mut status = event_status(answer?)?;
+    let mut status = event_status(
+        ask_unless_flooding(scope, request, ticket).await.inspect_err(crate::rest::note_error)?,
+    )?;
     body.release();
     super::trace::note_post(scope, began, &status.id, address);
     match until {

@@ -52,7 +52,7 @@ pub struct Seniority {
 }
 
 impl Seniority {
-    pub fn waited(&self, ticket: RequestTag, now: Millis) -> Millis {
+    fn waited(&self, ticket: RequestTag, now: Millis) -> Millis {
         let own = self.rows.get(ticket.row()).into_iter().flatten().find(|[tag, ..]| *tag == ticket.tag());
         own.filter(|[.., last]| since(*last, now) < ABSENCE).map_or(0, |[_, first, _]| since(*first, now))
     }
