@@ -158,3 +158,10 @@ The same machines then began a new cluster with `--doc-scale 0.05`, and one gene
 
 Ending it lost the figures of the feed's lag and cost, and its check. The consumer was on the generator's machine, whose host took 31%, and read through one tunnel. The servers were under 60% busy, but for one robbed machine.
 So the consumer's machine is the likelier limit. A feed that is divided among several machines was not tried.
+
+## 8. Who loses shards while documents are loaded
+
+`fccc41ce`, with a twentieth of the servers' time stolen. Every store reported a slow disk within a minute. After 70 s one resigned all its eight shards within 300 ms, with no reason in its log, and all went to one teammate.
+That one resigned its twelve 26 s later, so the third led all 24. Twenty handovers then gave the shares back under the first events, of which 1,600 missed.
+
+We had suspected the rule for an engine that takes no work for 30 s. It was the rules for a slow log: both resignations came as that machine's wait for its disk rose tenfold. See [waiting for oneself](waiting-for-oneself.md).

@@ -45,6 +45,46 @@ The node is under half of the cost, so even a free one would not bring the machi
 Most machines were well within seconds. Two or three teams were not: about 1,500 refused posts were still being repeated at them, twice a second each, since the generator does not heed `Retry-After`.
 Each of their nodes had 1,400 to 3,000 open files and got a sixth of its core. A refusal costs such a machine nearly as many packets as an event, so they finished only tens of events a second.
 
+### Slow refusals
+
+The commit "Trial: refuse a repeated post slowly" holds the refusal of a repeat for as long as that post has been trying, between 1 and 4 s. It also lets a node refuse without asking the leader from 75 refusals a second on, in place of 300.
+Delay is the only hold that a node has on a client which waits for each answer. Two clusters of thirty ran side by side, one with the trial and one without, in stages of 25 s. It is one run each, and every answer was right.
+
+| Missed, % | 150 a second | 300 | 300 | 150 | 150 | 150 |
+|---|---|---|---|---|---|---|
+| As it is | 0 | 11 | 22 | 8.9 | 8.2 | 6.9 |
+| With the trial | 0.6 | 15 | 10 | 5.0 | 6.3 | 4.3 |
+
+**It is no cure, so it was removed.** We had blamed the cost of refusing, and the larger term is the generator's method. It repeats every refused post once its stage has ended, beside the next stage's load.
+Those were 74,000 and 57,000 posts, and they belong to the very teams that had no time to spare. So these teams stay overloaded with real work until the backlog is done, and a repeat goes before a new post of its space.
+The machines were 0.65 busy on average, and the busiest 0.77, which is saturated. A run whose clients give up would show whether the cluster itself recovers. It is another workload, and was not made.
+
+### Beside a35585d0
+
+Twelve one-core machines ran a new cluster of each version twice, in turn, with nine generators and stages of 22 s. The new build was `fccc41ce` without link-time optimisation. The rows at 50 are of the second stage, with warm spaces.
+
+| Events a second for each | Version | p50 | p99 | The node's share of the core | Writes to nodes, an event |
+|---|---|---|---|---|---|
+| 50 | a35585d0 | 6.3, 5.8 | 29, 28 | 0.16, 0.15 | 5.8 |
+| | New | 11.0, 8.2 | 53, 201 | 0.21, 0.20 | 5.1 |
+| 150 | a35585d0 | 12.8, 12.8 | 58, 76 | 0.26, 0.29 | 3.3 |
+| | New | 15.4, 14.3 | 92, 143 | 0.32, 0.32 | 2.5 |
+
+**On one core at a light load, the new code is the slower one.** It takes about 0.04 of a core more at either rate. Our earlier tables had compared it with `b5438b06` on other hosts, and hid that.
+In the last run one machine was so slow that it was relieved of shards, so that run's tail says little.
+
+Three local nodes of one core showed the same at 50 a second each: 186 ms of CPU time a second against 155, though with a lower p99, of 7 against 9 ms.
+
+| Thread | ms a second, a35585d0 | New | Wakings a second, a35585d0 | New |
+|---|---|---|---|---|
+| The lane | 48 | 60 | 181 | 271 |
+| Raft | 40 | 52 | 422 | 452 |
+| Sockets, which are now two threads | 42 | 50 | 434 | 505 |
+| The log | 20 | 19 | 268 | 269 |
+
+The profile is flat: no function of ours has half a percent, and each waking finds cold caches. The lane wakes half again as often, and each of Raft's wakings looks at four times as many copies.
+The rests, the gathering and the leader's late sync, which [pay at thousands of events a second](costs-follow-load.md), probably make the longer median. They were not switched off one by one here.
+
 ## The curve
 
 | One-core virtual machines | 10 | 100 | 1,000 |
