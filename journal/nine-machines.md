@@ -165,3 +165,6 @@ So the consumer's machine is the likelier limit. A feed that is divided among se
 That one resigned its twelve 26 s later, so the third led all 24. Twenty handovers then gave the shares back under the first events, of which 1,600 missed.
 
 We had suspected the rule for an engine that takes no work for 30 s. It was the rules for a slow log: both resignations came as that machine's wait for its disk rose tenfold. See [waiting for oneself](waiting-for-oneself.md).
+
+With [that mended](bulk-and-leaders.md), other machines of the same kind loaded the documents in about 125 s, and **no shard changed its leader.** Their hosts took 7%.
+Events began at the full rate at once, on cold spaces and beside the load's compactions. In those 20 s, 3,231 of 500,000 missed, and one machine with 19% stolen was relieved of three shards.
