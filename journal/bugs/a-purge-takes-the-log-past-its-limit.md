@@ -9,4 +9,8 @@ Entries of 1 MiB make that hundreds of megabytes. What is [kept for a copy that 
 
 **No fix was built.** Without the copying, an idle group's few entries would keep every later file. raft-engine's bound of 32 entries is a constant, and goes by no size.
 
+**The copies are the smaller part.** In one later run, 24 clients wrote 4,080 documents of 1 MB to three stores in 18 s, on a busy host. The logs peaked at 1,473, 1,335 and 1,042 MiB, of which 117, 175 and 97 were copied entries.
+By design, a log holds two flushes of up to 256 MiB, all that arrives during the next, and more for a copy that lags. How much of the rest only waited for a purge was not measured.
+Copying one file at a time, and freeing it at once, was weighed. It would not pass the test either, since the writer adds as much meanwhile. Only holding writes back would bound the log, and that would slow every import to save some disk for seconds.
+
 **Test.** `known_issue_large_entries_that_a_purge_copies_take_the_log_past_its_limit`.

@@ -28,7 +28,7 @@ A scripted run showed a worse form that no seed had. If both older copies have d
 
 | Option | Verdict |
 |---|---|
-| Keep the old rows until the new ones are whole | The only full cure. But a snapshot's rows go straight into the tables so that a nearly full disk can still catch up. Not tried. |
+| Keep the old rows until the new ones are whole | The only full cure. But a snapshot's rows go straight into the tables so that a nearly full disk can still catch up. Built last, for one case: see below. |
 | Older voters fetch one at a time, the oldest first | Some whole state would always be left. But an oldest copy that answers and cannot fetch, as on a full disk, must not keep the shard from a majority. Built later: see below. |
 | The simulator harms no disk until a restore has settled | It would no longer check that a shard goes on from older copies that are whole. |
 | The simulator runs `cluster recover` | That has nothing to go on from in the worse form, and takes over other stuck groups too, which could hide a bug. |
@@ -43,7 +43,11 @@ The oldest shows its progress with `KeepLog`, which 0.4.0 has too. After 4.5 s w
 
 **Cost.** The first transfer has the link to itself, so the shard serves no later. Beside a stalled copy it serves 4.5 s later.
 
-**What is left.** The wait remains if the oldest stalls and the newest is then lost, and the simulator still puts that disk back. If only the lost disk had a later layout, the shard needs `cluster recover`, which now has a copy to go on from.
+**Third fix.** The wait remained if the oldest stalled, the other went ahead, and the newest was then lost. Since snapshots can be taken in as files, keeping the old rows has become cheap.
+The copy that goes ahead writes all of the snapshot into files, and drops its own rows only with the last chunk, when it no longer needs the source. If the source is lost before that, the shard goes on from its rows. No message or stored row has changed, and no other copy fetches in this way.
 
-**Tests.** `a_restored_group_whose_newest_disk_is_lost_at_any_moment_…`, `a_restored_group_does_not_wait_for_an_oldest_copy_…` and `a_restored_shard_that_loses_the_source_of_its_transfers_…`.
-`known_issue_a_restored_shard_waits_if_its_newest_copy_is_lost_while_the_oldest_stalls` pins the rest.
+**What is left.** If that copy has no room for both states, or cannot take files, it drops its rows first, or two tight disks would keep the shard from a majority. That, or a crash between its last chunk and the files' arrival, is a further fault on top of the stall and the lost disk.
+The remedy is then the old one, and the simulator still puts that disk back. If only the lost disk had a later layout, the shard needs `cluster recover`, which now has a copy to go on from.
+
+**Tests.** `a_restored_group_whose_newest_disk_is_lost_at_any_moment_…`, `a_restored_group_does_not_wait_for_an_oldest_copy_…`, `a_restored_group_goes_on_from_the_next_disk_…`, `a_restored_copy_that_has_no_room_for_two_states_…`, `a_range_may_keep_its_rows_…` and `a_restored_shard_that_loses_the_source_of_its_transfers_…`.
+The last used to wipe the source once the second copy had dropped its rows, and now does so during its transfer. It also demands that no disk is put back.

@@ -421,15 +421,8 @@ fn groups_whose_newest_log_has_lost_its_state_go_on_at_the_operators_word() {
 
 #[test]
 fn a_restored_shard_that_loses_the_source_of_its_transfers_has_all_of_the_newest_disk_that_is_there() {
-    run_all(0..6, tidewell_lab::sim::run_lost_source);
-}
-
-#[test]
-#[should_panic(expected = "known issue: the older copies")]
-fn known_issue_a_restored_shard_waits_if_its_newest_copy_is_lost_while_the_oldest_stalls() {
-    let counts = run_all(0..1, tidewell_lab::sim::run_lost_source).counts;
-    let returns = counts.get("Restore, and then a source's disk was put back");
-    assert!(returns.is_none(), "known issue: the older copies have dropped their rows, and cannot go on");
+    let counts = run_all(0..6, tidewell_lab::sim::run_lost_source).counts;
+    assert_eq!(counts.get("Restore, and then a source's disk was put back"), None);
 }
 
 #[test]

@@ -44,13 +44,15 @@ pub enum EngineWrite<'a> {
 
 /// A step in taking a snapshot's rows in as whole files, which costs far less than writing them.
 ///
-/// An earlier batch has deleted all rows in the range. Nobody reads it meanwhile, or writes a key of the import. The rows
+/// A batch before the `Begin`, or before a `Cleared`, has deleted all rows in the range. Nobody reads it from then on, or writes a key of the import. The rows
 /// become durable, and visible, at any moment after that batch and the `End`, which needs a flush to follow.
 #[derive(Clone, Debug)]
 pub enum Import {
     Begin(HashRange),
     /// A chunk, which goes on in the order of its table where the last one ended.
     Rows(Bytes),
+    /// The range has kept its former rows until the last batch.
+    Cleared,
     End,
     /// No row arrives after any later batch. This also follows an import that is done or has failed.
     Forget,

@@ -266,6 +266,11 @@ impl MemoryEngine {
         self.0.lock().readable_copies.insert(group);
     }
 
+    /// Whether some of a snapshot's rows have come, and others have not.
+    pub fn is_importing(&self) -> bool {
+        self.0.lock().imports.values().any(|it| it.state == ImportState::TakesRows)
+    }
+
     /// Loses what is not flushed.
     pub fn crash(&self) {
         let disk = &mut *self.0.lock();
@@ -370,6 +375,7 @@ impl Engine for MemoryEngine {
                 );
             }
             (Import::Rows(chunk), Some(import)) => import.chunks.push(chunk),
+            (Import::Cleared, _) => {}
             (Import::End, Some(import)) => import.state = ImportState::Busy,
             _ => drop(imports.remove(&number)),
         }

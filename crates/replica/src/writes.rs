@@ -190,9 +190,14 @@ impl EngineQueue {
         self.staged.push(Staged::Clear(territory));
     }
 
-    /// It ends the group's import, which only ever runs under one record.
+    /// It ends the group's import, which is for the copy as it was.
     pub fn record(&mut self, group: ShardId, record: &Record) {
         self.imports.forget(group);
+        self.record_beside_import(group, record);
+    }
+
+    /// For the record that calls a copy partial, if its import has begun beside its former rows.
+    pub fn record_beside_import(&mut self, group: ShardId, record: &Record) {
         self.staged.push(Staged::Record(group, encode_stored(record)));
     }
 

@@ -211,3 +211,24 @@ fn rows_out_of_order_or_a_file_that_is_lost_fail_the_import_and_not_the_engine()
         assert_eq!((end(&mut engine, 2), count(&engine, 2)), (ImportState::Done, [ROWS; 2]));
     }
 }
+
+#[test]
+fn a_range_may_keep_its_rows_until_the_last_of_an_import_has_come() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut engine = open(folder.path());
+    put(&mut engine, 15, ROWS + 100, 1);
+    engine.import(1, Import::Begin(RANGE));
+    flush(&mut engine);
+    for (table, first) in itertools::iproduct!(TABLES, (0..ROWS).step_by(500)) {
+        engine.import(1, Import::Rows(chunk(table, first..first + 500, 2)));
+    }
+    flush(&mut engine);
+    let earlier = engine.snapshot();
+    assert_eq!(count(&engine, 1), [ROWS + 100, 0]);
+    clear(&mut engine);
+    engine.import(1, Import::Cleared);
+    assert_eq!(end(&mut engine, 1), ImportState::Done);
+    assert_eq!((count(&earlier, 1), count(&engine, 2)), ([ROWS + 100, 0], [ROWS; 2]));
+    drop((earlier, engine));
+    assert_eq!(count(&open(folder.path()), 2), [ROWS; 2]);
+}

@@ -31,7 +31,7 @@ struct Work {
     waiting_bytes: AtomicUsize,
     written_bytes: AtomicU64,
     /// Gives RocksDB's sequence once the range's former rows are gone.
-    cleared: Receiver<u64>,
+    cleared: Mutex<Receiver<u64>>,
     has_succeeded: OnceLock<bool>,
 }
 
@@ -81,7 +81,7 @@ impl Importer {
         match step {
             Import::Begin(range) => {
                 let (writer, waiting_bytes, written_bytes, has_succeeded) = Default::default();
-                let cleared = self.sequence_after_buffer();
+                let cleared = self.sequence_after_buffer().into();
                 let work =
                     Work { number, range, writer, waiting_bytes, written_bytes, cleared, has_succeeded };
                 self.rocks.expect_import(number, range, &BTreeSet::new());
@@ -99,6 +99,11 @@ impl Importer {
                 }
                 work.waiting_bytes.fetch_add(chunk.len(), Relaxed);
                 self.writer.give((Arc::downgrade(work), Step::Rows(chunk)));
+            }
+            Import::Cleared => {
+                let cleared = self.sequence_after_buffer();
+                let Some(import) = self.imports.get(&number) else { return };
+                *import.work.cleared.lock() = cleared;
             }
             Import::End => {
                 let listed = self.sequence_after_buffer();
@@ -173,7 +178,7 @@ fn ingest(rocks: &Rocks, work: &Weak<Work>, listed: &Receiver<u64>) -> Result<()
         }
     }
     let Some((number, range, cleared, Some(writer))) =
-        work.upgrade().map(|it| (it.number, it.range, it.cleared.recv(), it.writer.lock().take()))
+        work.upgrade().map(|it| (it.number, it.range, it.cleared.lock().recv(), it.writer.lock().take()))
     else {
         return Ok(());
     };

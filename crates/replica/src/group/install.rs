@@ -32,6 +32,8 @@ pub(super) struct Install {
     table_bytes: usize,
     /// Some of its rows are.
     pub is_imported: bool,
+    /// All of them are, and the copy's own rows stay until the last has come.
+    pub keeps_rows: bool,
 }
 
 impl Install {
@@ -39,7 +41,7 @@ impl Install {
     pub fn new(source: NodeId, nonce: u64, own: &Record, theirs: &Record) -> Self {
         let rehearsal = own.has_state() && [own.contents, theirs.contents].contains(&Contents::Damaged);
         let pull = Pull { nonce, from: Cursor::default(), rehearsal, window: Window::default() };
-        Self { source, pull, applied: None, table_bytes: 0, is_imported: false }
+        Self { source, pull, applied: None, table_bytes: 0, is_imported: false, keeps_rows: false }
     }
 }
 
@@ -110,8 +112,8 @@ impl<T> Group<T> {
     /// the copy has, which may be what fills the disk. Entries never wait, since they may hold a deletion.
     pub(super) fn awaits_room(&self, context: &Context<T>) -> bool {
         let Phase::Recovering(recovery) = &self.phase else { return false };
-        let Step::Installing(_, Install { pull, .. }) = &recovery.step else { return false };
-        if pull.rehearsal && !self.record.has_state() {
+        let Step::Installing(_, Install { pull, keeps_rows, .. }) = &recovery.step else { return false };
+        if *keeps_rows || pull.rehearsal && !self.record.has_state() {
             return false;
         }
         let is_new = self.is_learner(context) && self.record.applied == Position::default();
@@ -141,7 +143,8 @@ impl<T> Group<T> {
     pub fn on_chunk(&mut self, context: &mut Context<T>, mut chunk: Chunk, is_taken: bool) {
         self.mark_dirty(context);
         let Some(Recovery { step: Step::Installing(goal, install), .. }) = self.recovery() else { return };
-        let (goal, &mut Install { source, mut is_imported, mut table_bytes, .. }) = (*goal, &mut *install);
+        let (goal, &mut Install { source, mut is_imported, mut table_bytes, keeps_rows, .. }) =
+            (*goal, &mut *install);
         if chunk.pull != install.pull {
             return;
         }
@@ -158,8 +161,16 @@ impl<T> Group<T> {
         context.pace.spend(chunk.rows.len());
         let Pull { nonce, mut rehearsal, from, .. } = chunk.pull;
         if !rehearsal {
-            if from == Cursor::default() && !self.make_room(context, &chunk.record) {
+            if from == Cursor::default() && self.awaits_split(context, &chunk.record) {
                 return;
+            }
+            if keeps_rows && (self.is_out_of_room(context) || self.has_backlog()) {
+                self.has_import_failed = true;
+                return self.retry_recovery(context);
+            }
+            if from == Cursor::default() && !keeps_rows {
+                context.engine.imports.forget(self.id);
+                self.make_room(context, &chunk.record);
             }
             if from == Cursor::default() && chunk.next.is_some() && self.is_out_of_room(context) {
                 // Each further attempt would leave a chunk on the disk, and has nothing to drop.
@@ -173,7 +184,7 @@ impl<T> Group<T> {
             }
             let goes_on = chunk.next.as_ref().is_some_and(|next| next.table == from.table);
             table_bytes = if goes_on { table_bytes + chunk.rows.len() } else { 0 };
-            if table_bytes > context.config.import_after_bytes() && self.may_import(context) {
+            if keeps_rows || table_bytes > context.config.import_after_bytes() && self.may_import(context) {
                 if !std::mem::replace(&mut is_imported, true) {
                     mark!("a snapshot is imported");
                     context.engine.imports.stage(self.id, Import::Begin(chunk.record.layout.range));
@@ -183,6 +194,10 @@ impl<T> Group<T> {
                 context.engine.rows(chunk.rows);
             }
             if chunk.next.is_none() {
+                if keeps_rows {
+                    self.make_room(context, &chunk.record);
+                    context.engine.imports.stage(self.id, Import::Cleared);
+                }
                 return self.on_last_chunk(context, goal, chunk.record, is_imported);
             }
         }
@@ -197,7 +212,14 @@ impl<T> Group<T> {
             context,
             Step::Installing(
                 goal,
-                Install { source, pull, applied: Some(chunk.record.applied), table_bytes, is_imported },
+                Install {
+                    source,
+                    pull,
+                    applied: Some(chunk.record.applied),
+                    table_bytes,
+                    is_imported,
+                    keeps_rows,
+                },
             ),
         );
     }
@@ -205,6 +227,11 @@ impl<T> Group<T> {
     /// Writes get round a bad block, and outlast more faults of the disk.
     fn may_import(&self, context: &Context<T>) -> bool {
         self.id != CONTROL_GROUP && !self.has_import_failed && !context.peers.has_own_bad_file()
+    }
+
+    /// Whether a snapshot may be taken in beside the copy's present rows.
+    pub(super) fn may_keep_rows(&self, context: &Context<T>) -> bool {
+        self.may_import(context) && !context.is_nearly_full && !self.is_out_of_room(context)
     }
 
     fn on_last_chunk(&mut self, context: &mut Context<T>, goal: Goal, theirs: Record, is_imported: bool) {
@@ -244,28 +271,31 @@ impl<T> Group<T> {
         context.strain.is_full || context.engine.imports.state(self.id) == Some(ImportState::Busy)
     }
 
-    /// Drops the old state. False if a split must be applied first: the child may need this copy's rows.
-    fn make_room(&mut self, context: &mut Context<T>, theirs: &Record) -> bool {
+    /// Whether a split must be applied before the old state is dropped: the child may need this copy's rows.
+    fn awaits_split(&mut self, context: &mut Context<T>, theirs: &Record) -> bool {
         for split in &theirs.splits {
             self.learn_commit(context, split.at);
         }
         if self.has_backlog() {
             mark!("a snapshot waits for a split to be applied");
-            return false;
         }
+        self.has_backlog()
+    }
+
+    /// Drops the old state.
+    fn make_room(&mut self, context: &mut Context<T>, theirs: &Record) {
         tracing::info!(group = self.id, index = theirs.applied.index, "installing a snapshot");
         mark!("a copy drops its rows for a snapshot");
         self.note_missed_splits(context, theirs);
         self.clear_claim(context);
         context.engine.clear(Territory::of(self.id, theirs.layout.range));
         (self.record.layout, self.record.contents) = (theirs.layout.clone(), Contents::Partial);
-        context.engine.record(self.id, &self.record);
+        context.engine.record_beside_import(self.id, &self.record);
         self.drop_at = context.now + context.config.quiet_ms;
         if context.is_nearly_full || self.is_out_of_room(context) {
             // The old rows give their disk back only after a flush.
             context.engine.want_flush();
         }
-        true
     }
 
     fn note_missed_splits(&self, context: &mut Context<T>, newer: &Record) {

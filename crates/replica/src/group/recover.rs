@@ -545,6 +545,7 @@ impl<T> Group<T> {
         let install = source.map(|(&node, answer)| {
             let mut install = Install::new(node, recovery.nonce, &self.record, &answer.record);
             install.pull.rehearsal |= self.must_prove(context, node);
+            install.keeps_rows = self.is_runner_up(context, recovery, node) && self.may_keep_rows(context);
             install
         });
         if wants_repair {

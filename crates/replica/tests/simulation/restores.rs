@@ -363,3 +363,28 @@ fn a_restored_group_does_not_wait_for_an_oldest_copy_that_has_no_room() {
     cluster.await_that("a leader", |cluster| cluster.leader(1).is_some());
     assert_eq!(cluster.role(0, 1), Some(Role::Recovering));
 }
+
+#[test]
+fn a_restored_group_goes_on_from_the_next_disk_although_its_oldest_copy_has_stalled() {
+    for moment in (0..30_000).step_by(1_000) {
+        let (mut cluster, second) = restored_far_apart(moment);
+        cluster.core(0).set_room_to_fetch(3_000);
+        cluster.run(moment);
+        cluster.restart_with(2, Disk::default());
+        cluster.core(0).set_room_to_fetch(u64::MAX);
+        cluster.await_that("three copies", |cluster| cluster.is_whole());
+        assert!(cluster.status(0, 1).unwrap().applied_index > second, "at {moment} ms");
+    }
+}
+
+#[test]
+fn a_restored_copy_that_has_no_room_for_two_states_drops_its_own() {
+    let (mut cluster, _) = restored_far_apart(1);
+    cluster.core(0).set_room_to_fetch(3_000);
+    cluster.await_that("its import", |cluster| cluster.nodes[1].disk.engine.is_importing());
+    assert!(cluster.status(1, 1).unwrap().has_state);
+    cluster.core(1).set_room_to_fetch(0);
+    cluster.await_that("the drop", |cluster| !cluster.status(1, 1).unwrap().has_state);
+    cluster.core(1).set_room_to_fetch(u64::MAX);
+    cluster.await_that("a leader", |cluster| cluster.leader(1).is_some());
+}

@@ -56,7 +56,7 @@ fn is_lost_source(stores: &[Copies], owner: NodeId, disk: &Disk) -> bool {
     })
 }
 
-/// The newest of three snapshots is wiped once another has dropped its rows: the oldest, or the second in even seeds, where the oldest stalls.
+/// The newest of three snapshots is wiped while another fetches: the oldest, or the second in even seeds, where the oldest stalls.
 pub fn run_lost_source(seed: u64) -> Result<Passed> {
     run_alone(async move {
         let world = World::new(seed, |rng| Knobs {
@@ -87,7 +87,10 @@ pub fn run_lost_source(seed: u64) -> Result<Passed> {
             let mut groups = copies.iter().flat_map(|it| &it.groups);
             groups.any(|copy| !copy.has_state && copy.applied_index > DOCUMENTS as u64)
         };
-        until("transfers", async || Ok(has_dropped_rows(spares_oldest.into()))).await?;
+        let is_fetching = || {
+            if spares_oldest { injector.machines[1].disk.engine.is_importing() } else { has_dropped_rows(0) }
+        };
+        until("transfers", async || Ok(is_fetching())).await?;
         injector.machines[2].kill().await;
         injector.set_disk_aside(2);
         injector.machines[2].disk = Disk::default();
@@ -97,10 +100,7 @@ pub fn run_lost_source(seed: u64) -> Result<Passed> {
         injector.heal().await?;
         for number in 0..DOCUMENTS {
             let found = client.get("bulky", &number.to_string()).await?;
-            ensure!(
-                found == text(1 + usize::from(spares_oldest)),
-                "document {number} is not that of the newest disk"
-            );
+            ensure!(found == text(1), "document {number} is not that of the newest disk that is left");
         }
         injector.demand_equal_copies().await?;
         Ok(Passed::of(&world, injector.done))
