@@ -67,7 +67,7 @@ So the rates are a third to three quarters of the peak. Every answer that was ch
 
 **Handovers were not the longest waits.** The 1,742 ms came on one node whose lane's share rose from 33 to 53% with no move, at about the time that other spaces became popular. The 364 came while a restarted node replayed its log, on a core that the generator shared.
 
-**One rolling restart gave a node all 24 shards.** The next node was stopped as soon as the last was ready, and gave that one none of its 13. Nor did relief, for the next 10 s. By our reading, the restarted store still counted as unfit, since its engine had been full or its queues had waited while it caught up. That was not traced. A store now forgets both once it has caught up and its engine has room, but no real restart has tried that, so the known issue stays.
+**One rolling restart gave a node all 24 shards.** The next node was stopped as soon as the last was ready, and gave that one none of its 13. Nor did relief, for the next 10 s. By our reading, the restarted store still counted as unfit, since its engine had been full or its queues had waited while it caught up. That was not traced. A store now forgets both once it has caught up and its engine has room, but that [was not enough](bugs/a-stopping-store-passed-over-one-that-had-just-started.md).
 
 **Copying was not made cheaper.** While shards of about 30 MB moved, the three sources together spent over 40% of a core on compaction. So for small shards, that is a term which sending the engine's files would not save.
 

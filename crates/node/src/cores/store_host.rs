@@ -496,7 +496,8 @@ impl<E: Engine> StoreHost<E> {
 
     fn tick_succession(&mut self) {
         let now = self.millis();
-        for (shard, to) in self.succession.tick(now, &|shard| self.replicas.successors(shard)) {
+        let (successors, prospects) = (|it| self.replicas.successors(it), |it| self.replicas.prospects(it));
+        for (shard, to) in self.succession.tick(now, &successors, &prospects) {
             self.replicas.transfer(shard, to).ok();
         }
         let is_starved =

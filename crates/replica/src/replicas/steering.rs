@@ -9,7 +9,7 @@ use tidewell_model::era::Era;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::HashRange;
 use tidewell_model::version::Version;
-use tidewell_model::{BootId, NodeId, ShardId, SpaceHash};
+use tidewell_model::{BootId, Millis, NodeId, ShardId, SpaceHash};
 
 use super::Replicas;
 use crate::context::Context;
@@ -183,6 +183,12 @@ impl<E: Engine, T> Replicas<E, T> {
     pub fn successors(&self, group: ShardId) -> Vec<NodeId> {
         let grace = self.context.config.election_ms;
         self.groups.get(&group).into_iter().flat_map(|group| group.successors(&self.context, grace)).collect()
+    }
+
+    /// Those too that may soon be successors, but lag or are slow.
+    pub fn prospects(&self, group: ShardId) -> Vec<NodeId> {
+        let Some((led, route)) = self.groups.get(&group).zip(self.route(group)) else { return Vec::new() };
+        route.replicas.iter().filter_map(|&node| led.heir(&self.context, &[node], Millis::MAX)).collect()
     }
 
     /// A reluctant node keeps the groups that it leads, and commits do not rely on its copies.

@@ -27,9 +27,13 @@ use super::health::Health;
 const ASK_EVERY: Millis = 300;
 /// What a copy has said of its room counts for this long.
 const ROOM_LASTS: Millis = 1_000;
+/// A copy that has not said it by then is passed over.
+const WAIT_FOR_ROOMS: Millis = 3 * ASK_EVERY;
 /// How long a successor gets to warm up.
 const WARMING_FOR_AN_ORDER: Millis = 8_000;
 const WARMING_BEFORE_A_STOP: Millis = 5_000;
+/// For so much of that, a copy that lags or is slow keeps its share. In a rolling restart one has only just started.
+const WAIT_FOR_PROSPECTS: Millis = 3_500;
 /// How long attempts at requests get to end, within those times.
 pub(super) const WINDING_DOWN: Millis = 3_000;
 /// A move that has not come about this long after that is given up.
@@ -281,8 +285,18 @@ impl Succession {
         self.led.values().any(|led| led.moving.is_some() || self.is_stopping()) || !self.warming.is_idle()
     }
 
-    /// Gives the transfers that are due. One that is refused comes again.
-    pub fn tick(&mut self, now: Millis, successors: Successors<'_>) -> Vec<(ShardId, NodeId)> {
+    /// Gives the transfers that are due. One that is refused comes again. `prospects` also has the copies that lag or are slow.
+    pub fn tick(
+        &mut self,
+        now: Millis,
+        successors: Successors<'_>,
+        prospects: Successors<'_>,
+    ) -> Vec<(ShardId, NodeId)> {
+        let can_wait = self.stopping_since.is_some_and(|since| now < since + WAIT_FOR_PROSPECTS);
+        let successors = &|shard| match successors(shard) {
+            fit if can_wait && !fit.is_empty() => prospects(shard),
+            fit => fit,
+        };
         self.coming.retain(|_, (_, until)| now < *until);
         self.warming.is_behind = self.health.is_behind();
         for (node, _) in self.heard_at.extract_if(.., |_, at| now >= *at + ROOM_LASTS) {
@@ -333,13 +347,14 @@ impl Succession {
             self.outgoing.extend(others.iter().map(|&node| (node, SuccessionMessage::AskForRoom)));
         }
         let has_heard_all = others.iter().all(|node| self.rooms.contains_key(node));
-        if has_heard_all || now >= since + ASK_EVERY {
+        if has_heard_all || now >= since + WAIT_FOR_ROOMS {
             let moves = choose(self.room(), shards, &mut self.rooms);
             for (index, &(shard, to)) in moves.iter().enumerate() {
                 // A successor that is not ready in time gets its shards evenly spaced, and not all at the deadline.
                 let count =
                     |moves: &[(ShardId, NodeId)]| moves.iter().filter(|it| it.1 == to).count() as Millis;
-                let ready_at = since + WARMING_BEFORE_A_STOP * count(&moves[..=index]) / count(&moves);
+                let left = (since + WARMING_BEFORE_A_STOP).saturating_sub(now);
+                let ready_at = now + left * count(&moves[..=index]) / count(&moves);
                 self.begin_move(shard, to, true, ready_at, since + WARMING_BEFORE_A_STOP);
             }
         }

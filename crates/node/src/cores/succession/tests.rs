@@ -11,6 +11,7 @@ struct Trio {
     now: Millis,
     nodes: [Succession; 3],
     is_disk_stuck: bool,
+    lagging: Option<NodeId>,
     /// Each shard that was warmed, and where.
     warmed: Vec<(ShardId, usize)>,
     moved: Vec<(ShardId, usize)>,
@@ -20,7 +21,7 @@ impl Trio {
     /// Node n leads the shards n and n + 3.
     fn new() -> Self {
         let (nodes, (warmed, moved)) = ([(); 3].map(|()| Succession::new(1)), Default::default());
-        let mut trio = Self { now: 0, nodes, is_disk_stuck: false, warmed, moved };
+        let mut trio = Self { now: 0, nodes, is_disk_stuck: false, lagging: None, warmed, moved };
         (0..6).for_each(|shard| trio.lead(shard, shard as usize % 3));
         trio.run(10_000);
         trio
@@ -62,7 +63,10 @@ impl Trio {
             node.warming.on_done(shard);
             self.warmed.push((shard, me));
         }
-        let transfers = node.tick(now, &|_| (0..3).filter(|&it| it != me as u64).map(NodeId).collect());
+        let others = |_| Vec::from_iter((0..3).filter(|&it| it != me as u64).map(NodeId));
+        let fit = |shard| Vec::from_iter(others(shard).into_iter().filter(|&it| Some(it) != self.lagging));
+        let mut transfers = node.tick(now, &fit, &others);
+        transfers.retain(|&(shard, to)| fit(shard).contains(&to));
         for (to, message) in Vec::from_iter(node.take_outgoing(now)) {
             self.nodes[to.0 as usize].receive(now, NodeId(me as u64), message);
         }
@@ -101,6 +105,29 @@ fn a_move_waits_until_its_successor_is_warm_but_not_for_ever() {
 }
 
 #[test]
+fn a_copy_that_lags_as_a_node_stops_gets_its_share_unless_that_lasts() {
+    for (lag, leads) in [(1_000, [0, 3, 3]), (3_000, [0, 3, 3]), (5_000, [0, 4, 2])] {
+        let mut trio = Trio { lagging: Some(NodeId(2)), ..Trio::new() };
+        trio.nodes[0].begin_stopping(trio.now);
+        trio.run(lag);
+        trio.lagging = None;
+        assert_eq!(trio.run(WARMING_BEFORE_A_STOP - lag), leads, "{lag}");
+        assert!(trio.moved.iter().all(|it| trio.warmed.contains(it)));
+    }
+}
+
+#[test]
+fn so_does_one_that_answers_late() {
+    let mut trio = Trio::new();
+    trio.nodes[0].begin_stopping(trio.now);
+    for _ in 0..700 / STEP {
+        trio.now += STEP;
+        (0..2).for_each(|me| trio.step(me));
+    }
+    assert_eq!(trio.run(2_500), [0, 3, 3]);
+}
+
+#[test]
 fn nodes_that_stop_together_do_not_wait_for_each_other() {
     let mut trio = Trio::new();
     trio.nodes.iter_mut().for_each(|node| node.begin_stopping(trio.now));
@@ -114,11 +141,11 @@ fn an_idle_lanes_pause_ends_only_once_no_other_lane_is_waited_for() {
     node.on_begin(0, session);
     assert!(!node.is_ready(0, 1, NodeId(1)));
     (0..2).for_each(|_| node.on_working_sets(0, session, Vec::new()));
-    node.tick(0, &|_| vec![NodeId(1)]);
+    node.tick(0, &|_| vec![NodeId(1)], &|_| vec![NodeId(1)]);
     assert_eq!(node.wind_downs, [session]);
     node.on_wound_down(0, session);
     for now in (0..WINDING_DOWN + MOVE_LAPSES).step_by(STEP as usize) {
-        node.tick(now, &|_| vec![NodeId(1)]);
+        node.tick(now, &|_| vec![NodeId(1)], &|_| vec![NodeId(1)]);
         assert_eq!(node.due_moves.drain(..).count(), usize::from(now == WINDING_DOWN), "{now}");
     }
 }
@@ -141,7 +168,7 @@ fn a_successor_takes_its_next_shard_once_it_has_caught_up_with_the_last_but_does
         let is_ready = |&now: &Millis| {
             let delay = if now < behind_for { 100 } else { 0 };
             node.health.observe(now, delay, &[]);
-            node.tick(now, &|_| Vec::new());
+            node.tick(now, &|_| Vec::new(), &|_| Vec::new());
             while let Some(Warmup { shard, .. }) = node.warming.next(now, 1) {
                 node.warming.on_done(shard);
             }
