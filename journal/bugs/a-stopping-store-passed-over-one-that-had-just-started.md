@@ -16,7 +16,7 @@ In the one such stop that was traced, it kept up but called itself reluctant for
 
 **Fix.** For 3.5 s of a stop's 5, the choice includes voters that lag or are slow, and waits 0.9 s for their answers. Such a copy warms up meanwhile, and is handed a shard only once it is fit, as before. If it stays unfit, its share goes to the others, spaced over the time that is left.
 
-**Result.** In 28 stops, 10 of them at 7,000 a second with 6 s down, no node got more than 16 shards. The host's load differed between the runs, and only one of those stops was seen to meet an unfit copy. The longer wait for answers came after these runs.
+**Result.** In 28 stops, 10 of them at 7,000 a second with 6 s down, no node got more than 16 shards. The host's load differed between the runs, and only one of those stops was seen to meet an unfit copy. The longer wait for answers came after these runs. With it, seven more stops gave no node over 14.
 
 **Cost.** A stop beside a copy that stays unfit takes up to its full 5 s, and that copy's share gets 1.5 s to warm elsewhere.
 
