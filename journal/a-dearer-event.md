@@ -47,6 +47,19 @@ That is rough, since the number of rounds and what is inlined before counting di
 In the first pair's samples, the guest took 26.3 and 26.0 µs, and the lanes' kernel 12.4 and 10.8. Copying went from 8.2 to 8.9. No other function rose by 1 µs, except where it had been inlined into another before.
 So the rest is spread thinly. Our reading, untested for lack of hardware counters, is that the same work now touches more lines of code and data.
 
+## Without LTO or a profile
+
+Both commits were also built plainly, and ran side by side twice, with the sides swapped. Each cluster had three cores of a busy machine, 15% of the spaces and 4,500 events a second, from the same seed. There an event costs twice as much.
+
+| µs an event | `010f7265` | `fccc41ce` |
+|---|---|---|
+| All | 494, 537 | 502, 554 |
+| Lanes | 230, 258 | 238, 270 |
+| Context switches, as a count | 2.66, 2.60 | 2.66, 2.66 |
+
+That is 2 to 3% of the event, and 3 to 5% of the lanes. So at least a part is in the code, and not in the profile. The functions of the model, the executor, the store and the standard library each took 1 to 2 µs more, and the sandbox's the same.
+Apart from functions that were renamed or inlined otherwise, none gained 0.5 µs. **There is no one place to fix.**
+
 ## The compiler
 
 The old build has larger inlined functions, and a profile names private functions by their unit of code generation. So we suspected the way in which code falls into a crate's 16 units. The builds of the last three rows were trained afresh.
