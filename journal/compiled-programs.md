@@ -134,3 +134,41 @@ takes two marks in place of a dozen. This came with the compiler, and was not me
 The profiles are flat. Without any checks of the epoch, the interpreter was 12 to 25% faster in one noisy pair. A check makes every function save its registers,
 and a call of a small function costs about 30 instructions. Checks of our own, only in loops and in functions that can recurse, might give half of that. It was not built, since a
 count of turns says nothing about long copies and calls to the host. Compiled code knows no types, so it tests both operands of each sum, and calls a function for any float.
+
+## The distance to 60 µs
+
+Measured again on real nodes, with one lane each: a35585d0 beside this release, both without LTO or a profile. A handler sent 200 ms' worth of events, and the figure is the lane's CPU time
+for each, in µs. Each cell has the best and the median of 21 rounds. The cores were the nodes' own, but the rest of the VM was overloaded, hence the gap between the two.
+
+| Handler | a35585d0 | Now | Gain |
+|---|---|---|---|
+| Sorting | 3,397; 5,825 | 1,403; 2,120 | 2.4; 2.7 |
+| Regular expressions | 5,127; 9,333 | 1,123; 1,895 | 4.6; 4.9 |
+| JSON | 2,989; 4,898 | 969; 1,382 | 3.1; 3.5 |
+| Edit distance | 7,014; 13,219 | 1,347; 1,713 | 5.2; 7.7 |
+| zod, 3 lines | 407; 653 | 140; 198 | 2.9; 3.3 |
+| zod, 500 lines | 5,628; 8,715 | 1,714; 2,127 | 3.3; 4.1 |
+| marked, 1 section | 482; 807 | 159; 210 | 3.0; 3.8 |
+| marked, 30 sections | 18,237; 33,568 | 2,623; 4,642 | 7.0; 7.2 |
+| **Geometric mean** | | | **3.7; 4.4** |
+
+With the 4.2 and 3.9 above, the aim of 4 lies within the noise, and cannot be called met. The engine did not get faster between the two tables.
+
+The small validation was taken apart by variants of its program. A schema that the top level has used once has its lazy fields in the snapshot, and zod's option `jitless` makes no function.
+
+| Term | Measured as | Best | Median |
+|---|---|---|---|
+| The event, and an empty run | An empty handler | 11 | 18 |
+| Making the order | A handler that only does that, less the above | 2 | 5 |
+| Validating | A schema that has been used, less both | 18 | 27 |
+| zod's lazy fields | An unused schema against a used one, both `jitless` | 45 | 78 |
+| Writing its two functions' text, and loading their kept bytecode | A schema that has been used only `jitless`, against one that has been used | 57 | 111 |
+| The rest | | 11 | 8 |
+| **All** | | 144 | 247 |
+
+So seven tenths are set-up that zod does once in a process, and here in each run. It is the program's own JavaScript, already compiled, and its results are objects that the program can see.
+Keeping them, or calling a handler before the snapshot, would break the rule that a run starts as the module left things. To reach 60 µs within that rule, this set-up would have to run four times as fast.
+
+Its profile allows no such thing. A fifth is compiled functions, and of the engine's functions the largest has 3.3%. Reading the kept bytecode, with its names, is under 3%.
+Two general gains showed in the other profiles: `filter` appends by the slow path, which is about 3% of sorting, and growing short arrays is 11% of the edit distance, at the price of memory for each array.
+Together they would be about 1% of the mean, and neither was built. A program gets the whole gain by parsing one sample at its top level.

@@ -53,5 +53,8 @@ old release deployed gives its old answer on the old nodes until they are upgrad
 | Fault | Cure |
 |---|---|
 | The first run of esbuild, which names the files, failed on a namespace's alias into another file's namespace of types. | A run that fails names the files too. If swc changes any of them, it is repeated. |
-| A `const enum` that is made from an imported constant is not inlined, and so could not be used above its declaration. | It is moved to the top of its file with the constants that it needs, if none of them calls anything. One inside a function or namespace stays. |
-| esbuild inlined a member that is later assigned to. | swc gets an enum that its own file assigns to. Giving it all enums would cover other files too, whose assignments are refused, but would break cycles of imports that work today. |
+| A `const enum` that is made from an imported constant is not inlined, and so could not be used above its declaration. | At first it was moved to the top of its file, which left out those in a function or namespace. Now each use is the call of a generated function, which works the value out from the imports on first use (`const_enums.rs`). |
+| esbuild inlined a member that is later assigned to. | swc gets an enum that its own file assigns to. Another file's assignment comes out as `1 = 5`, and only a bundle with that fault has all its plain enums given to swc. Doing so always would break cycles of imports that work today. |
+
+Moving a nested `const enum` to the top of its block was weighed. It fails for one in a later `case`, and for a namespace that is merged with a class.
+Constants at the top of the file in place of functions would run too early in a cycle of imports. The price of the functions is that our code does resolve names again, in that one file.

@@ -34,7 +34,7 @@ Such a state may or may not have the event's writes.
 
 Waiting until no call is open would starve a user who keeps clicking. So states queue, and each edit knows a seq through
 which it is absent: the newest that the client had seen when it asked, and was told that the event was unfinished. A slow event
-thus delays others' writes, but does not stop them. A call with no answer at all does stop the watches that it edits.
+thus delays others' writes, but does not stop them. A call with no answer at all at first stopped the watches that it edits. Now the client [asks by its key](bugs/a-watch-stood-still-and-said-live.md).
 
 After an unknown outcome the edit stays, so the client goes on under the same key. Otherwise it would show for ever
 what may never happen.
@@ -89,7 +89,7 @@ runs). Without a copy of each request by spreading, they cost 58. The bundled cl
 
 A function gets a copy of the committed value, with earlier calls' edits applied. It runs again for each update, so make ids and read clocks outside it. One that throws is left out, and its error is an unhandled rejection. Versions and `seq` are always those of the committed state, and reads show no edits.
 
-Each watch drops an edit in the very update that has the event's writes, so it shows neither the old value again nor the change twice. An update that comes before the call's answer might have them or not, so it waits for that answer. While an event is slow, others' writes show with a delay of 0.3 to 2 s. While the call gets no answer at all, the watches that it edits stand still.
+Each watch drops an edit in the very update that has the event's writes, so it shows neither the old value again nor the change twice. An update that comes before the call's answer might have them or not, so it waits for that answer. While an event is slow, others' writes show with a delay of 0.3 to 2 s. The same holds while the call gets no answer at all.
 
 Where the order of edits changes what is shown, as for on and then off, or two new rows, their events run in the order of the calls: the later one is sent once the earlier ones are accepted. Other calls go at once.
 

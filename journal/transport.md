@@ -55,6 +55,33 @@ In a throw-away trial, two nodes in a network namespace had all packets dropped 
 healing, and the first message to arrive was at most 1.5 s old. Those drops were local to the sender's
 kernel; a partition between machines was not tried.
 
+## Long answers in parts
+
+A message was written whole, so Raft's messages and other spaces' calls waited behind each answer of 30 MB. It was also encoded under its peer's lock.
+
+From version 6, an answer with over 512 KiB of documents for a client waits apart from the queue. Each write takes all that is queued, and then one part of 256 KiB.
+The answer with least left goes first, so a page passes a large read. One that interrupts another thus ends before it, and the receiver needs a stack and no ids.
+Such answers have their own room, so they get no short one refused. On a new connection one starts again, which doubles nothing, since only the last part delivers it.
+
+| Option | Why not |
+|---|---|
+| A second connection for large messages | Dialling, silence and detours would each need a second case. |
+| The gateway reads in pages | A read is one moment, so the store would have to keep its snapshot. |
+| Parts for every long message | Feeds and Raft's entries gain from their order. Answers have none. |
+| Long answers take turns | All would end late, and their gateways give up after 5 s. |
+
+Three nodes ran on eight cores, with each connection between them shaped to 1 Gbit/s each way. For 12 s, 24 clients kept reading 30 MB, while twelve other spaces got about 50 posts a second. One run each:
+
+| | A post's median, ms | p99 | Longest | Reads answered |
+|---|---|---|---|---|
+| Whole, in a release build | 13 | 1,173 | 1,573 | 125 |
+| In parts, in a slower dev build | 16 | 106 | 236 | 306 |
+
+No post failed in either. On cores that were shared with compilers, the p99s were 899 and 380. The reads that were answered include those at the leader's own node, and we did not find out why they rose.
+The simulator's links carry whole messages, so its test of this was replaced by `net/tests/transport/long.rs`.
+
+We first took two free-looking bits of a frame's length for the marks. But a message may have 2,000 MiB, which needs them all. The marks are now a range of lengths above that.
+
 ## What went wrong
 
 Forgetting a peer while messages waited left its dialling task with a queue that no connection would ever

@@ -9,6 +9,6 @@
 | 100 reads of 30 MB at once made other spaces wait for 2 to 5 s. | Nine in ten answers were rendered, only to be refused for want of room. `triggers` took no turn among its space's reads. | The room is checked first, and `triggers` takes a turn. |
 | A WebSocket could keep 2,000 answers of 512 bytes for free. | A request's charge ended when its answer was made. | The answer keeps a part of it. |
 
-**Left.** Beside those reads of 30 MB, other spaces still waited for up to 3.4 s on a crowded host, and one post got 503. They probably wait behind the answers on the links between nodes: a link takes two, and cannot interrupt one. In the simulator, two delay posts by 1.2 s (`known_issue_reads_of_30_mb_…`). Answers would have to travel in parts, which was not built. A WebSocket's refusals of requests that never began are not charged. It is read no further while 1,024 answers wait.
+**Left.** Beside those reads of 30 MB, other spaces still waited for up to 3.4 s on a crowded host, and one post got 503. They waited behind the answers on the links between nodes, which [now go in parts](../transport.md#long-answers-in-parts). A WebSocket's refusals of requests that never began are not charged. It is read no further while 1,024 answers wait.
 
 **Tests.** `refusals_of_watches_over_http_…`, `the_ids_of_waiting_requests_…`, `tiny_answers_that_nobody_takes_…`. Checking the room first changes only the time taken, and has none.

@@ -9,6 +9,11 @@
 **Cost.** A program whose time goes mostly to loads is limited only by the 100,000 pending events, as the manual says.
 
 **Places.** By review, 64 programs with slow loads could take all 256 places that a space keeps beyond its cap. A program with no load under way may now take one of 1,024, while its thread has room.
-A thousand such programs still take all. Each place may bring 1 MiB, so some bound must stay.
+A thousand such programs still took all, and we kept that bound because each place could bring 1 MiB.
 
-**Tests.** `a_backlog_that_slow_loads_cause_gets_no_post_refused`, `hundreds_of_programs_with_slow_loads_…`, `known_issue_a_thousand_programs_with_slow_loads_…`.
+That reason has gone: a reply now has a bound in bytes from the start, and large documents wait in a line of their own. So a program with no load under way now always has one place, unless memory is short.
+A space's loads are then bounded by its waiting jobs. A set of the programs that have nothing in flight spares each round a walk over all the others.
+Letting a place lapse after a second was weighed. It would serve programs in the order of their hashes, and a few thousand with loads of two seconds would starve the last.
+The cost is that a space with over 3,000 such programs can fill its thread's cap alone, where two spaces could before. Other spaces keep their own places.
+
+**Tests.** `a_backlog_that_slow_loads_cause_gets_no_post_refused`, `any_number_of_programs_with_slow_loads_…`.
