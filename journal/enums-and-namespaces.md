@@ -57,4 +57,5 @@ old release deployed gives its old answer on the old nodes until they are upgrad
 | esbuild inlined a member that is later assigned to. | swc gets an enum that its own file assigns to. Another file's assignment comes out as `1 = 5`, and only a bundle with that fault has all its plain enums given to swc. Doing so always would break cycles of imports that work today. |
 
 Moving a nested `const enum` to the top of its block was weighed. It fails for one in a later `case`, and for a namespace that is merged with a class.
-Constants at the top of the file in place of functions would run too early in a cycle of imports. The price of the functions is that our code does resolve names again, in that one file.
+Constants at the top of the file in place of functions would run too early in a cycle of imports. The price of the functions is that our code does resolve names again.
+We had trusted swc's own resolver, but it sees no alias above its declaration, and no enum of a later `case` (`late_names.rs`).

@@ -226,6 +226,22 @@ fn a_const_enum_in_a_function_or_namespace_can_be_used_above_its_declaration() {
 }
 
 #[test]
+fn a_const_enum_of_a_later_case_hides_an_outer_one_but_no_inner_name() {
+    let shell = shell_with_esbuild();
+    shell.write("first.ts", "export const FIRST = 100;");
+    let enums = "import { FIRST } from './first'; const enum Step { A = FIRST }
+        function pick() {
+            switch (Step.A) {
+                case 100: return [Step.A, ((Step) => Step.A)({ A: 7 })];
+                default: const enum Step { A = FIRST + 1 }
+            }
+        }";
+    shell.write("p.ts", format!("{enums}\n{}", source("on: { go: () => [pick(), Step.A] }")));
+    shell.prints("deploy p.ts");
+    assert_eq!(shell.json("post p/go")["result"], json!([[101, 7], 100]));
+}
+
+#[test]
 fn a_const_enum_in_a_function_may_rest_on_a_file_that_runs_later() {
     let shell = shell_with_esbuild();
     shell.write("first.ts", "export { next } from './next'; export const FIRST = 100;");

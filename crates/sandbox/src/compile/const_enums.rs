@@ -4,7 +4,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use swc_common::{DUMMY_SP, Span, Spanned};
+use swc_common::{DUMMY_SP, Mark, Span, Spanned};
 use swc_ecma_ast::{
     AssignExpr, AssignOp, BinExpr, BinaryOp, CallExpr, ComputedPropName, Decl, ExportDecl, Expr, FnDecl,
     Function, FunctionBody, Id, Ident, ImportSpecifier, Lit, MemberExpr, MemberProp, Module, ReturnStmt,
@@ -13,11 +13,14 @@ use swc_ecma_ast::{
 };
 use swc_ecma_visit::{Visit, VisitMut, VisitMutWith, VisitWith};
 
+use super::late_names::LateNames;
 use super::shields::unused_prefix;
 
 /// The names in the module must be resolved. The functions are added at its end.
-pub fn inline(module: &mut Module, source: &str) {
-    let mut declared = Declared::default();
+pub fn inline(module: &mut Module, source: &str, unresolved: Mark) {
+    let (imports, paths, aliases, definitions, const_members, namespace) = Default::default();
+    let names = LateNames::of(module, unresolved);
+    let mut declared = Declared { names, imports, paths, aliases, definitions, const_members, namespace };
     module.visit_with(&mut declared);
     let prefix = unused_prefix(source, "value");
     let mut inliner = Inliner { declared: &declared, prefix, values: HashMap::new(), functions: Vec::new() };
@@ -50,8 +53,8 @@ enum Definition {
     After(Path),
 }
 
-#[derive(Default)]
 struct Declared {
+    names: LateNames,
     imports: HashSet<Id>,
     /// Of what namespaces export.
     paths: HashMap<Id, Path>,
@@ -64,7 +67,8 @@ struct Declared {
 
 impl Declared {
     fn path_of_name(&self, name: &Ident) -> Path {
-        self.paths.get(&name.to_id()).cloned().unwrap_or_else(|| Path(name.to_id(), Vec::new()))
+        let id = self.names.id_of(name);
+        self.paths.get(&id).cloned().unwrap_or(Path(id, Vec::new()))
     }
 
     /// `hops` ends a ring of aliases.

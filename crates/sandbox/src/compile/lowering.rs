@@ -88,7 +88,7 @@ fn transform(module: Module, source: &str, reader: Reader, comments: &SingleThre
     imported.iter_mut().for_each(|it| program.visit_mut_with(it));
     program.mutate(resolver(unresolved, top_level, true));
     if reader != Reader::Compiler {
-        const_enums::inline(program.as_mut_module().expect("it was given as one"), source);
+        const_enums::inline(program.as_mut_module().expect("it was given as one"), source, unresolved);
     }
     let config = Config {
         native_class_properties: true,

@@ -6,6 +6,7 @@ mod dead_zones;
 mod hooks;
 mod imported_values;
 mod language;
+mod late_names;
 mod lowering;
 mod nameless;
 mod origin;
