@@ -301,6 +301,12 @@ fn seeds_with_imports_keep_every_promise() {
 }
 
 #[test]
+fn a_store_that_has_only_just_caught_up_gets_its_part_of_the_next_ones_shards() {
+    let summary = run_all(0..4, tidewell_lab::sim::run_hasty_restarts);
+    assert!(summary.counts["posts"] > 1_000, "{summary}");
+}
+
+#[test]
 fn no_order_lacks_a_cause_and_the_cluster_is_calm_again_within_a_minute() {
     let summary = run_all(8..24, tidewell_lab::sim::run_calm);
     for order in
@@ -327,6 +333,14 @@ fn a_rolling_restart_of_a_fleet_with_room_refuses_no_post() {
 fn a_fleet_of_six_replaces_a_lost_machine_under_load_and_comes_to_rest() {
     let (failed, longest_wait) = served(6, 500, tidewell_lab::sim::Trouble::LostMachine);
     assert!(failed == 0 && longest_wait < 3_000, "{failed}, {longest_wait} ms");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a silent machine costs over 1.5 s")]
+fn known_issue_posts_wait_two_seconds_for_a_silent_machine() {
+    let (failed, longest_wait) = served(4, 500, tidewell_lab::sim::Trouble::SilentMachine);
+    assert!(failed == 0 && longest_wait < 3_000, "{failed}, {longest_wait} ms");
+    assert!(longest_wait <= 1_500, "known issue: a silent machine costs over 1.5 s");
 }
 
 #[test]

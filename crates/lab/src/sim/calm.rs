@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use tidewell_model::cluster_history::{Reason, RecordKind};
 use tidewell_model::{Millis, ShardId};
@@ -16,6 +16,7 @@ use super::straddled::retire;
 use super::trial::{Passed, run_alone};
 use super::world::World;
 use super::world::knobs::Knobs;
+use crate::chaos::until;
 use crate::client::{Client, Request};
 
 const WATCHED: Duration = Duration::from_secs(30);
@@ -23,6 +24,13 @@ const CALM_AFTER: Millis = 60_000;
 /// Posts a second for each machine.
 const RATE: u32 = 25;
 const LONGEST_CALM_WAIT: Millis = 250;
+const PLAIN: FleetShape = FleetShape {
+    separate: false,
+    start_over: Duration::ZERO,
+    slowdown: 1,
+    full_load: false,
+    only_copies: false,
+};
 
 #[derive(Clone, Copy, Debug)]
 enum Disturbance {
@@ -135,9 +143,7 @@ pub fn run_calm(seed: u64) -> Result<Passed> {
             ..Knobs::of_a_fleet(rng)
         });
         let (disturbance, machines) = (Disturbance::ALL[seed as usize % 8], 4 + seed as usize / 8 % 4);
-        let (start_over, (separate, full_load, only_copies)) = Default::default();
-        let shape = FleetShape { separate, start_over, slowdown: 1, full_load, only_copies };
-        let mut fleet = Fleet::new(world.clone(), machines, shape)?;
+        let mut fleet = Fleet::new(world.clone(), machines, PLAIN)?;
         // The last machine is the one that is disturbed, and no client talks to it.
         let newcomer = fleet.hosts.pop_if(|_| matches!(disturbance, Disturbance::Join));
         fleet.start(0).await?;
@@ -168,6 +174,59 @@ pub fn run_calm(seed: u64) -> Result<Passed> {
             counts = operator => counts.with_context(|| format!("{disturbance:?} among {machines} machines"))?,
             () = clients.keep_posting() => unreachable!("their rate stays"),
         };
+        Ok(Passed::of(&world, counts))
+    })
+}
+
+/// Each of three stores stops the moment that the last is ready, whose engine was full while it caught up.
+/// That one must get its part of the shards, and no other may seem unready meanwhile, or while they are handed back.
+pub fn run_hasty_restarts(seed: u64) -> Result<Passed> {
+    run_alone(async move {
+        let world = World::new(seed, |rng| Knobs { stores_execute: true, ..Knobs::of_a_fleet(rng) });
+        let mut fleet = Fleet::new(world.clone(), 3, PLAIN)?;
+        fleet.start(0).await?;
+        let clients = Clients::new(&world, fleet.hosts.iter().flatten(), 3 * RATE).await?;
+        let hardware = Vec::from_iter(fleet.hosts.iter().flatten().map(|it| it.hardware.clone()));
+        let readings = |store: usize| hardware[store].readings.lock().clone();
+        let is_ready = |store: usize| readings(store).is_some_and(|it| it.readiness().is_ok());
+        let away = &clients.avoided;
+        let operator = async {
+            sleep(WATCHED).await;
+            for store in 0..3_usize {
+                let machine = &mut fleet.hosts[store][0];
+                away.set(Some(store));
+                machine.stop().await;
+                sleep(Duration::from_secs(1)).await;
+                if let Some(last) = store.checked_sub(1) {
+                    let leads = [0, 1, 2].map(|it| readings(it).map_or(0, |it| it.activity.led.len()));
+                    ensure!(leads[last] >= 4, "store {last} was passed over: they lead {leads:?} groups");
+                }
+                machine.conditions().engine_is_clogged = true;
+                machine.start();
+                sleep(Duration::from_secs(3)).await;
+                machine.conditions().engine_is_clogged = false;
+                until("it to be ready", async || Ok(is_ready(store))).await?;
+            }
+            away.set(None);
+            fleet.settle("the restarts", world.elapsed()).await
+        };
+        let balancer = async {
+            sleep(WATCHED).await;
+            loop {
+                if let Some(store) = (0..3).find(|&it| away.get() != Some(it) && !is_ready(it)) {
+                    return store;
+                }
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            result = operator => result?,
+            store = balancer => bail!("the healthy store {store} is not ready"),
+            () = clients.keep_posting() => unreachable!("their rate stays"),
+        }
+        let counts = clients.counts_since(0);
+        ensure!(counts["failed"] == 0, "clients saw {counts:?}");
         Ok(Passed::of(&world, counts))
     })
 }

@@ -52,7 +52,7 @@ use tracing_subscriber::EnvFilter;
 pub use self::accounts::run_accounts;
 pub use self::batch::Batch;
 pub use self::bulky::run_bulky;
-pub use self::calm::run_calm;
+pub use self::calm::{run_calm, run_hasty_restarts};
 pub use self::confined::run_confined;
 pub use self::crowded::run_crowded;
 pub use self::faults::lost_source::run_lost_source;

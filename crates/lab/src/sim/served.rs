@@ -30,6 +30,8 @@ const COUNTER: &str =
 pub enum Trouble {
     RollingRestart,
     LostMachine,
+    /// It is killed only after ten seconds. Its spaces are cold elsewhere.
+    SilentMachine,
     /// The clients post so many times as often, for a while. Posts count only from this long after that.
     Overload(u32, Duration),
 }
@@ -38,7 +40,14 @@ pub enum Trouble {
 /// by their end. `rate` is for each second.
 pub fn run_served(seed: u64, machines: usize, rate: u32, trouble: Trouble) -> Result<Passed> {
     run_alone(async move {
-        let world = World::new(seed, |rng| Knobs { stores_execute: true, ..Knobs::of_a_fleet(rng) });
+        let world = World::new(seed, |rng| {
+            let mut knobs = Knobs { stores_execute: true, ..Knobs::of_a_fleet(rng) };
+            if matches!(trouble, Trouble::SilentMachine) {
+                // Each space stands for twenty.
+                knobs.cold_space_cost = Duration::from_millis(40);
+            }
+            knobs
+        });
         let (start_over, (separate, full_load, only_copies)) = Default::default();
         let slowdown = if matches!(trouble, Trouble::Overload(..)) { 8 } else { 1 };
         let shape = FleetShape { separate, start_over, slowdown, full_load, only_copies };
@@ -72,7 +81,7 @@ pub(super) struct Clients<'a> {
     pub client: Client,
     rate: Cell<u32>,
     /// The node that their balancer has taken out.
-    avoided: Cell<Option<usize>>,
+    pub avoided: Cell<Option<usize>>,
     answers: RefCell<Vec<Answer>>,
 }
 
@@ -153,8 +162,12 @@ impl<'a> Clients<'a> {
                 }
                 self.avoided.set(None);
             }
-            Trouble::LostMachine => {
+            Trouble::LostMachine | Trouble::SilentMachine => {
                 self.avoid(0).await;
+                if matches!(trouble, Trouble::SilentMachine) {
+                    fleet.hosts[0][0].hardware.set_paused(true);
+                    sleep(CALM).await;
+                }
                 fleet.hosts.remove(0)[0].kill().await;
                 fleet.settle("the loss of a machine", began).await?;
             }
