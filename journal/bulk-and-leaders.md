@@ -22,9 +22,25 @@ So each node got 6 GB of ext4 of its own, with a limit on its writes. That showe
 
 A disk that ends no sync at all in a bulk load has its groups handed over after 2.7 s, to any copy that can lead. At other times that still takes a second.
 
+## Results
+
+Each cell is one run: the leaderships that ended without an order, and the time of the load. The host was crowded, so the times are rough. The last column is a test build.
+
+| Disks, in MB a second | Before | Late syncs borne | And a report for each 8 MiB | And the waiting write-out |
+|---|---|---|---|---|
+| 150 each | 2; 56 s | | 0; 60 s | |
+| 120, 250 and 250 | 8; 52 s | 24; 53 s | 0; 100 s | |
+| 400 each, but one has 40 for 40 s | | | 8; 76 s | 0; 86 s |
+
+On nine machines, 40 million documents then loaded with no change of leader, in about 125 s. The run before had 20, and took about 110 s.
+
+**The price:** a load now goes at the pace of its slowest leader. Before, that store lost its shards, and its copies were left behind.
+
+Sixteen of those 24 ended when another store's Raft thread ran for 0.9 s, by our reading in one round, and so missed its heartbeats. That did not recur, and was not traced.
+
 ## Not built
 
-- **More patience, but not without end.** The first form handed over after 30 s of late syncs. It never got that far, since the long syncs came first, and a handover would have spared the disk nothing.
+- **More patience, but not without end.** The first form handed over after 30 s of late syncs. In the model the long syncs came first, and a handover would have spared the disk nothing.
 - **Dropping the rule of 30 s.** It fired in no run. A store that has taken no work for so long serves nobody, so it stays as the last resort.
 - **Holding the writers back for the slowest log.** Each group may still be 64 MiB ahead of a copy's log, as before.
 

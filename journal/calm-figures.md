@@ -2,6 +2,28 @@
 
 The targets are for three quarters of what the remaining nodes hold.
 
+## Where each row stands
+
+These are the latest figures. Times are in ms. "Nine" is [nine separate machines](nine-machines.md). The others are single runs on nodes of one core, on a host whose load average was 60 to 300, unless a row says more. The rest of this page has the earlier runs.
+
+| What | Target | Latest | | What the distance is made of |
+|---|---|---|---|---|
+| No fault | No move, no wait over 250 | Nine, five minutes: no handover for `waiting`. Three nodes at 3,600/s for 90 s: one handover, and 1,750. | **Missed** | In the slow seconds, all threads of one node took 1.5 times their usual CPU time at the same offered rate. By our reading the host slowed that core, which was two thirds busy before. |
+| A split | No lease ends; 100 | No lease ends. Most have under 100, and the worst of 24 beside moves had 170. | **Missed** | Up to eight splits in 5 s, beside copies on the same cores. The run had waits of 161 before the first. |
+| Growing and shrinking | No refusal; 250 | 3 to 6 to 5 at 4,000/s: no refusal; 421 and 388 beside moves | **Missed** | Opening a shard's spaces on a core that is 85% busy. Waits of 1,119 and 586 came with no move, when one node's CPU time jumped as in the first row. |
+| A rolling restart | The same | No refusal. 413 at 2,500/s with 19% stolen, and 893 at 3,300/s. No healthy node was unready. | **Missed** | Every second with a wait over 400 but one had a node at 95% or more: two such nodes hold little more than 3,300/s. |
+| A cold space | 1 | About 1.4 | **Missed** | [Its reads 0.55, keys 0.33, first documents 0.2, programs 0.19 and partners 0.14](cold-spaces.md) |
+| A machine dies or falls silent | 1,500; within the limits from 5 s on | Nine: 1,447 to 1,508. Four nodes at 4,500/s: 1,560, and a p99 of 606 in the repair. Killed, at 4,000/s: 933 in the repair. None refused. | **Missed** | 900 until the election, about 300 for the second attempt, and the rest a backlog on cold spaces. The repair shares cores that are 80% busy. The simulator shows 2,100 at two loads, which was not traced. |
+| It returns after 15 s | Only what it missed | Repairs are called off, and it gets only the log | Met | |
+| Copying 2.6 GB | 20 CPU-seconds; 1.5 bytes for each | 49; 1.3 | **Missed**; met | [A batch on each source 16, reading 9, Raft 8, writing 6, links 4, the rest 6](copies-as-files.md) |
+| A repair beside a slow disk | Ends, and never starts over | Whole 36 s after the load, and nothing began again | Met | No long wait fell into a snapshot, so only the simulation covers that. |
+| Loading 40 million documents | No change of leader | Nine: none in 125 s, against 20 before [the fix](bulk-and-leaders.md). One run each. | Met | |
+| 40% of a node's CPU is taken | Within the limits after 10 s | From 10 s on, one to three seconds of 14 were over, up to 95 and 303 | **Missed** | [Patience](spells.md) waits 7 s or more at waits of 25, and the takers then open cold spaces. |
+| A link is cut | All goes on within 3 s | Six nodes: no effect waited and no post failed from 5 s on | Met, but the first 5 s were not timed | |
+| Twice the load | 90% of the peak; p99 250 | 99%; 273 | Met; **missed** | The first seconds cannot be told from a burst. |
+| Five times, from some tenants | The same, and no other refused | Three nodes, 4,000/s steady: 8,711/s in all; a p99 of 396; 1,225 of 154,000 others refused | Met; **missed; missed** | [Refusals take CPU time, and the first second is dear](bystanders.md#what-stands-in-the-way). The nodes stood at 98%. |
+| `cold`, on two cores | 3 s; none refused; the others' p99 doubled at most | 2.5 to 2.7 s, none refused. The others' p99 last rose 1.5 to 2.9 times. | Met; met; **missed** in one of three | The burst's loads share the others' lanes. Nodes of four cores were not run. |
+
 ## The method
 
 Nodes of one core each ran `bench tidewell --scale 0.25 --doc-scale 0.05 --client shared` or a shape near it, in builds without link-time or profile-guided optimisation. Every answer was right. Times are in ms, from post to commit.

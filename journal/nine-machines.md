@@ -146,7 +146,7 @@ In seven minutes, 21,000 events were refused. While the documents were loaded, s
 ## 7. The table again, a release and a feed
 
 `ebe86a06`. See [the table](where-the-time-goes.md#the-table-again). Five minutes of the whole service missed no event, and no shard was handed over for `waiting`. Updates had a p99 of 44, 47 and 72 ms.
-But six shards changed leaders without an order while the documents were loaded, beside stalls for the disks. Nine handovers then gave the shares back. **That is not yet traced.**
+But six shards changed leaders without an order while the documents were loaded, beside stalls for the disks. Nine handovers then gave the shares back. [Their logs had fallen behind](bulk-and-leaders.md).
 
 The same machines then began a new cluster with `--doc-scale 0.05`, and one generator offered 25,000 events a second. Each is one run.
 
