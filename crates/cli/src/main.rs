@@ -171,6 +171,7 @@ fn parse() -> Result<Command> {
     match syntax
         .try_get_matches()
         .and_then(with_one_scope)
+        .and_then(with_one_cluster)
         .and_then(|matches| Command::from_arg_matches(&matches))
     {
         Ok(command) => Ok(command),
@@ -199,6 +200,23 @@ fn with_one_scope(matches: ArgMatches) -> Result<ArgMatches, clap::Error> {
         && ["space", "prefix"].iter().all(|id| options.value_source(id) == Some(ValueSource::CommandLine))
     {
         let message = "--prefix picks spaces, so give it or --space, and not both\n";
+        return Err(clap::Error::raw(ErrorKind::ArgumentConflict, message));
+    }
+    Ok(matches)
+}
+
+/// A `TIDEWELL_URL` that is left in a shell must not send a command to another cluster than the one that was typed.
+fn with_one_cluster(matches: ArgMatches) -> Result<ArgMatches, clap::Error> {
+    let options =
+        std::iter::successors(Some(&matches), |it| Some(it.subcommand()?.1)).last().unwrap_or(&matches);
+    let comes_from =
+        |id, source| options.ids().any(|it| it == id) && options.value_source(id) == Some(source);
+    if comes_from("url", ValueSource::EnvVariable)
+        && comes_from("dir", ValueSource::CommandLine)
+        && let Ok(connection) = commands::connection::Connection::from_arg_matches(options)
+        && !connection.is_url_of_dir()
+    {
+        let message = "TIDEWELL_URL does not name the cluster in --dir: unset it and TIDEWELL_TOKEN, or leave out --dir\n";
         return Err(clap::Error::raw(ErrorKind::ArgumentConflict, message));
     }
     Ok(matches)

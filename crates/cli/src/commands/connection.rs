@@ -37,6 +37,18 @@ impl Connection {
         self.url.is_empty().then_some(&self.dir)
     }
 
+    /// Whether each URL is of a node of the cluster in the folder.
+    pub fn is_url_of_dir(&self) -> bool {
+        let cluster = Folder::new(&self.dir).and_then(|it| it.read_cluster_file());
+        let own = cluster.map(|it| it.urls()).unwrap_or_default();
+        self.urls().iter().all(|url| own.contains(&url.replace("//localhost:", "//127.0.0.1:")))
+    }
+
+    fn urls(&self) -> Vec<String> {
+        let urls = self.url.iter().map(|url| unpadded(url).trim_end_matches('/').to_owned());
+        urls.filter(|url| !url.is_empty()).collect()
+    }
+
     pub fn open(&self) -> Result<Client> {
         let mut client = self.client()?;
         client.tenants.given = self.tenant;
@@ -50,8 +62,7 @@ impl Connection {
             token != Some(""),
             "the token is empty: give one, or leave out --token and unset TIDEWELL_TOKEN"
         );
-        let urls = self.url.iter().map(|url| unpadded(url).trim_end_matches('/').to_owned());
-        let urls: Vec<_> = urls.filter(|url| !url.is_empty()).collect();
+        let urls = self.urls();
         if self.local_dir().is_some() {
             let cluster = Folder::new(&self.dir)?.read_cluster_file()?;
             return Client::new(cluster.urls(), token.unwrap_or(&cluster.token));

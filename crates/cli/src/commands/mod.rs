@@ -4,7 +4,7 @@ pub mod backups;
 mod bounds;
 pub mod change_feeds;
 pub mod changes;
-mod connection;
+pub mod connection;
 pub mod deploy;
 pub mod docs;
 pub mod failures;

@@ -6,7 +6,7 @@ use std::process::Command;
 use serde_json::{Value, json};
 
 use crate::shell::Shell;
-use crate::support::{BINARY, COUNTER, assert_contains, each, source, stderr, stdout};
+use crate::support::{BINARY, COUNTER, Space, assert_contains, each, source, stderr, stdout};
 
 #[test]
 fn deploy_then_post_then_get() {
@@ -282,4 +282,21 @@ fn a_project_that_names_a_program_twice_is_refused() {
         assert_contains(stderr(&shell.run("deploy")), "/a is named twice");
     }
     assert_eq!(shell.space.get("programs").is(200)["programs"], json!([]));
+}
+
+#[test]
+fn a_url_that_is_left_in_the_shell_sends_no_command_past_the_cluster_that_was_typed() {
+    let (typed, other) = (Space::new(), crate::backups::new_space());
+    let run = |line: &str, of: &Space| {
+        let mut command = typed.command(&Vec::from_iter(line.split(' ')));
+        command.env("TIDEWELL_URL", of.cluster.urls().join(",")).env("TIDEWELL_TOKEN", &of.cluster.token);
+        command.output().unwrap()
+    };
+    for line in [&format!("put --space {} stray 1", other.name), "cluster history", "feeds add stray"] {
+        assert_contains(stderr(&run(line, &other)), "TIDEWELL_URL does not name the cluster in --dir");
+    }
+    other.get("docs/stray").fails(404, "not_found");
+    stdout(&run("token --signing-key", &other));
+    stdout(&run("put meant 1", &typed));
+    assert_eq!(typed.doc("meant"), 1);
 }
