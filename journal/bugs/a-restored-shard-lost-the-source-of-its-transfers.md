@@ -51,3 +51,4 @@ The remedy is then the old one, and the simulator still puts that disk back. If 
 
 **Tests.** `a_restored_group_whose_newest_disk_is_lost_at_any_moment_…`, `a_restored_group_does_not_wait_for_an_oldest_copy_…`, `a_restored_group_goes_on_from_the_next_disk_…`, `a_restored_copy_that_has_no_room_for_two_states_…`, `a_range_may_keep_its_rows_…` and `a_restored_shard_that_loses_the_source_of_its_transfers_…`.
 The last used to wipe the source once the second copy had dropped its rows, and now does so during its transfer. It also demands that no disk is put back.
+What is left has `known_issue_a_restored_shard_with_two_tight_disks_…`.

@@ -74,6 +74,8 @@ struct Store {
     /// Those that the lanes have left for a reader.
     loads: Vec<leaders::Load<MemorySnapshot>>,
     errands: Vec<Errand>,
+    /// For programs' HTTP requests, as they leave the output gate.
+    requests: Vec<tidewell_store::HttpOrder>,
     steps_per_round: usize,
     /// If set, the first lane sits rounds out for what it has run beyond its steps, while its inputs gather.
     overtime: Option<(u64, Vec<LaneInput<MemorySnapshot>>)>,
@@ -132,6 +134,7 @@ impl Store {
             is_engine_quick,
             loads,
             errands: Vec::new(),
+            requests: Vec::new(),
             steps_per_round: 100,
             overtime: None,
         };
@@ -178,6 +181,7 @@ impl Store {
             self.host.set_time(Duration::from_millis(self.now.mono), Duration::ZERO);
             let work = self.host.flush().unwrap();
             self.sent.extend(work.messages);
+            self.requests.extend(work.requests);
             for batch in work.log {
                 self.unsynced.push((batch.token, self.now.mono));
                 for (_, write) in &batch.writes {

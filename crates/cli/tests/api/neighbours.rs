@@ -233,3 +233,27 @@ fn answers_that_cross_a_link_in_parts_arrive_whole() {
         }
     });
 }
+
+/// Others' messages pass between the writes of its parts. Whole, it would take one.
+#[test]
+fn a_long_answer_crosses_a_link_in_many_writes() {
+    const PART_BYTES: u64 = 256 << 10;
+    let space = Space::on(bystander().cluster, "reader");
+    (0..12).for_each(|number| _ = space.put(&format!("d{number:02}"), json!("x".repeat(1_000_000))));
+    let (store, executor) = (0, 1);
+    let url = format!("{}/v1/spaces/reader/read", space.cluster.nodes[executor].url);
+    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+    let ids = json!({ "ids": Vec::from_iter((0..12).map(|number| format!("d{number:02}"))) });
+    let writes = || metric(&space, store, "tidewell_net_writes_total");
+    for _ in 0..5 {
+        let before = writes();
+        let mut reply = eventually("the documents", || {
+            let request = agent.post(&url).header("authorization", format!("Bearer {}", space.cluster.token));
+            request.send(ids.to_string()).ok()
+        });
+        assert!(std::io::copy(&mut reply.body_mut().as_reader(), &mut std::io::sink()).unwrap() > 12_000_000);
+        // A crowded host only adds writes, of probes and signs of life.
+        let made = writes() - before;
+        assert!(made >= 12_000_000 / PART_BYTES, "{made} writes");
+    }
+}

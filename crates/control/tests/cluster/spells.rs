@@ -63,6 +63,22 @@ fn a_theft_that_has_passed_teaches_patience_and_one_that_lasts_does_not() {
     assert!(moves(100) == 0 && moves(300) > 0);
 }
 
+/// Its host has stolen before. A lane that refuses keeps its waits about this short: see the test of like name in `store`.
+#[test]
+#[should_panic(expected = "known issue: it keeps its shards")]
+fn known_issue_a_machine_that_loses_half_of_its_cpu_time_is_not_relieved_at_once() {
+    let moves = |length| {
+        let mut cluster = nine();
+        for (stolen, length) in [(400, 5_000), (100, 5_000), (550, 0)] {
+            cluster.stolen.insert(store(4).id(), stolen);
+            cluster.run(length);
+        }
+        spell(&mut cluster, 4, 120, length)
+    };
+    assert!(moves(60_000) > 0);
+    assert!(moves(5_000) > 0, "known issue: it keeps its shards");
+}
+
 #[test]
 fn the_longer_work_waits_the_sooner_its_store_is_relieved() {
     let moves = |wait, length| spell(&mut nine(), 4, wait, length);

@@ -1,6 +1,7 @@
 //! Events whose holder is on their leader's lane.
 
 mod pool;
+mod requests;
 mod scouts;
 mod slow_disk;
 

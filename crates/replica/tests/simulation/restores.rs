@@ -388,3 +388,25 @@ fn a_restored_copy_that_has_no_room_for_two_states_drops_its_own() {
     cluster.core(1).set_room_to_fetch(u64::MAX);
     cluster.await_that("a leader", |cluster| cluster.leader(1).is_some());
 }
+
+/// Room comes back with the empty disk, so only the dropped rows are missing.
+#[test]
+#[should_panic(expected = "known issue: the shard waits for the lost disk")]
+fn known_issue_a_restored_shard_with_two_tight_disks_waits_if_its_newest_is_lost() {
+    let goes_on = |is_second_tight: bool| {
+        let (mut cluster, _) = restored_far_apart(1);
+        cluster.core(0).set_room_to_fetch(3_000);
+        cluster.await_that("its import", |cluster| cluster.nodes[1].disk.engine.is_importing());
+        if is_second_tight {
+            cluster.core(1).set_room_to_fetch(0);
+            cluster.await_that("the drop", |cluster| !cluster.status(1, 1).unwrap().has_state);
+        }
+        assert_eq!(cluster.leader(1), None);
+        cluster.restart_with(2, Disk::default());
+        (0..2).for_each(|node| cluster.core(node).set_room_to_fetch(u64::MAX));
+        cluster.run(120_000);
+        cluster.leader(1).is_some()
+    };
+    assert!(goes_on(false));
+    assert!(goes_on(true), "known issue: the shard waits for the lost disk");
+}

@@ -770,6 +770,78 @@ fn known_issue_a_rolling_restart_at_three_quarters_of_the_peak_refuses_posts() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: accepted events take seconds")]
+fn known_issue_the_first_seconds_of_an_overload_make_accepted_events_wait() {
+    let seconds = Lane::new(1).play(|now| if now < 12_000 { 500 } else { 50 }, |_| 100);
+    assert_held(&seconds[8..12], 100, 1);
+    let waits = Vec::from_iter(seconds[..8].iter().map(Second::p99));
+    assert!(waits.iter().all(|&it| it <= 2_000), "known issue: accepted events take seconds: {waits:?}");
+}
+
+/// The model assumes that receiving and refusing the surge take a fifth of the lane's time.
+#[test]
+#[should_panic(expected = "known issue: steady spaces are refused")]
+fn known_issue_a_surge_gets_steady_spaces_of_a_nearly_full_lane_refused() {
+    let steady_refusals = |load| {
+        let (mut lane, mut keys) = (Lane::new(150), 0u64..);
+        while lane.now < 20_000 {
+            let (flood, pace) = if lane.now < 10_000 { (0, 100.0) } else { (300, 80.0) };
+            for (first, count) in [(0, load), (75, flood)] {
+                keys.by_ref().take(count).for_each(|key| lane.post(first + popular(key, 75), key));
+            }
+            lane.step(pace);
+        }
+        lane.refused[..=75].iter().sum::<usize>()
+    };
+    assert_eq!(steady_refusals(60), 0);
+    assert_eq!(steady_refusals(85), 0, "known issue: steady spaces are refused");
+}
+
+/// The lane is three quarters full. The test of like name in `control` shows that relief can take longer than this spell.
+#[test]
+#[should_panic(expected = "known issue: steady posts are refused")]
+fn known_issue_a_machine_that_loses_half_of_its_cpu_time_refuses_posts() {
+    let seconds = Lane::new(300).play(|_| 75, |now| if (20_000..25_000).contains(&now) { 45 } else { 100 });
+    assert_eq!((refusals(&seconds[..20]), refusals(&seconds[27..])), (0, 0));
+    let refused = Vec::from_iter(seconds[20..27].chunks(1).map(refusals));
+    assert_eq!(refused, [0; 7], "known issue: steady posts are refused");
+}
+
+/// A lane that is four fifths full is offered twice that from 10 to 20 s. After that, so many of the posts that it
+/// then refused are repeated in each step, until all are accepted. Gives the refusals of new posts in each second, and the
+/// second of the last repeat.
+fn after_an_overload(repeats: usize) -> (Vec<usize>, usize) {
+    let (mut lane, mut keys, mut backlog) = (Lane::new(300), 0u64.., VecDeque::<u64>::new());
+    let (mut refused, mut first_new, mut last_repeat) = (vec![0; 45], 0, 0);
+    while lane.now < 45_000 {
+        let second = lane.now as usize / 1_000;
+        let mut posts = Vec::from_iter(keys.by_ref().take(if (10..20).contains(&second) { 160 } else { 80 }));
+        if second < 20 {
+            first_new = keys.start;
+        } else if !backlog.is_empty() {
+            posts.extend(backlog.drain(..repeats.min(backlog.len())));
+            last_repeat = second;
+        }
+        for key in posts {
+            lane.post(1 + xxhash_rust::xxh3::xxh3_64(&key.to_le_bytes()) as usize % 300, key);
+        }
+        lane.step(100.0);
+        backlog.extend(lane.refused_keys.iter().filter(|&&key| key < first_new));
+        refused[second] += lane.refused_keys.drain(..).filter(|&key| key >= first_new).count();
+    }
+    (refused, last_repeat)
+}
+
+#[test]
+#[should_panic(expected = "known issue: new posts are refused")]
+fn known_issue_repeats_of_refused_posts_keep_a_lane_refusing_new_ones() {
+    assert_eq!(after_an_overload(0).0[22..], [0; 23], "without repeats it recovers");
+    let (refused, last_repeat) = after_an_overload(40);
+    assert!(last_repeat < 40 && refused[last_repeat + 2..].iter().all(|&it| it == 0), "{refused:?}");
+    assert!(refused[22..].iter().all(|&it| it == 0), "known issue: new posts are refused: {refused:?}");
+}
+
+#[test]
 fn a_repeat_gets_into_a_queue_that_others_keep_full() {
     let (mut lane, large) = (Lane::new(1), Json::of(&"x".repeat(1_023 * 1_024)));
     while !lane.finished_keys.contains(&0) {
