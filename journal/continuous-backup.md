@@ -115,7 +115,7 @@ This takes everything once, and then adds a **point** with the changes every 20 
 - Stores keep unread changes for six hours: at most the larger of 2 GiB and twice their data, and none on a nearly full disk. A shard whose changes are gone is read whole, which delays that point.
 - `--keep` deletes what no moment within that time needs. Time in which the command was stopped or slow may not count. Without it, nothing is deleted. The place needs room for at least two whole copies, and the changes of that time. Never let the bucket expire files: new points need old ones.
 - It takes everything anew if a needed file is missing or damaged. It lists them every hour, and reads them all at its start and every day.
-- It lowered a saturated cluster's rate by [8% in one trial](../docs/performance.md#other-workloads).
+- It lowered a saturated cluster's rate by [8% in one trial](fifth-release-figures.md#other-workloads).
 - Of two commands on one place, one stops with an error. A new cluster needs a new place.
 
 `restore` takes the latest point. With `--at`, it takes the last one not after `"2027-03-01 14:30"` (local time), `2027-03-01T13:30Z` or `"10m ago"`. That may be much older, if the command was not running. Backups and points go by the [cluster's time](../docs/time.md). While clocks disagree, a running command counts on from the last sure time, and a new one takes the latest that is possible. Points that turn out to be dated ahead get the time at which that showed. "Ago" goes by your clock.

@@ -1,6 +1,6 @@
 # The fourth release's figures
 
-[Performance](../docs/performance.md) has the method and the main figures of 0.4.0. These are the runs that it leaves out. Times are in ms unless noted, and every answer was right.
+[Another page](fifth-release-figures.md) has the method and the main figures of 0.4.0. These are the runs that it leaves out. Times are in ms unless noted, and every answer was right.
 
 ## Ten seconds flatter
 

@@ -24,7 +24,7 @@ With data in memory and 36,000 offered they completed 32,360 at 157 µs and 32,0
 
 ## Trouble
 
-At `812a79a8`, four scenarios at a time, each on six cores. Such a cluster holds 16,000/s within the limits and saturates at 22,000 to 26,000. [Performance](../docs/performance.md#trouble-under-load) has the figures.
+At `812a79a8`, four scenarios at a time, each on six cores. Such a cluster holds 16,000/s within the limits and saturates at 22,000 to 26,000. [Performance](fifth-release-figures.md#trouble-under-load) has the figures.
 
 The surge was run again at `c38bd879` and 15,000/s, beside the main job: accepted events had a p99 of 1,209, 3,074 and 2,226 ms, and 3, 3,839 and 1,296 steady requests were refused.
 The rate, the neighbour and the code all differed from the first series. Since then bursts may [wait longer](surges-and-timers.md) before refusals begin, which trades the surge's p99 against refusals after a stall.
