@@ -15,6 +15,8 @@ all nodes share one page cache and one disk, and no node has its CPU taken by a 
 | 6. The slow events are those of the busiest lane, which waits for a core while others are idle. That is how a guest's kernel places threads among halted cores, and it does not show here. Does a priority or a core of its own help? Does the planner now outwait the hosts' spells? | The same, with five generators, since three were robbed too |
 | 7. With a fresh profile, the new tick and relief that heeds refusals, where does the time go now? At the full rate, is a release in force in 9,000 spaces within 10 s, and does a feed keep up? Twelve cores of one machine are too busy at that rate to tell. | The same |
 | 8. Why do shards change leaders while 40 million documents are loaded? That takes nine disks that stall apart, and more cores than one machine has free. | The same |
+| 9. Does the release hold the service for 30 minutes, and through a silence? Does it on six? | Nine servers and three generators, and six and three |
+| 10. What do three, six and twelve machines hold for five minutes, for the sizing guide? What do three hold over HTTP? Does a feed's consumer now catch up? | Three and two, the six above, and twelve and four, of which nine then serve the feed |
 
 ## 1. With calm placement
 

@@ -12,7 +12,7 @@ One machine cannot hold a hundred nodes with a core each, and charges nothing fo
 | 1. With calm placement and one window, do one-core machines hold 150 events a second each? Do they keep every promise through faults, and are they well 30 s after twice that rate? Where does their time go? | A hundred |
 | 2. If so, do ten times as many hold 100,000 a second, and keep every promise through faults under load? | A thousand |
 | 3. After an overload, repeats kept a few teams saturated. Do they recover if a node is slow to refuse a repeat, or refuses more of them without asking the leader? A refusal's cost there is its packets, which loopback does not charge. | Thirty, the fewest whose generators' repeats can outnumber one team's capacity |
-| 4. Thirty missed the limits at 50 a second each, which 0.4.0 had held. Is that the hosts, or the code? | Twelve, with a35585d0 and the new code in turn |
+| 4. Thirty missed the limits at 50 a second each, which 0.4.0 had held. Is that the hosts, or the code? | Twelve, with a35585d0 and the new code in turn; and again with the release's own build |
 
 ### The hundred
 
