@@ -47,8 +47,7 @@ export function programOf(cases: string[]): string {
 
 /** Each run makes a function of each group. */
 export function makingProgramOf(groups: string[][]): string {
-  // Only a deploy's compiler mends the engine's naming of `[(g) = () => 1]`: see docs/known-issues.md.
-  const lists = groups.map((cases) => listOf(cases.filter((it) => !it.includes("[(g) ="))));
+  const lists = groups.map(listOf);
   const texts = JSON.stringify(lists.map((list) => `"use strict"; return ${list}`));
   const call = "new Function('outcome', 'lo', 'hi', 'p', text)(outcome, lo, hi, p)";
   return `${SETTING} export default { on: { go: (_, p) => ${texts}.flatMap((text) => ${call}) } };`;
