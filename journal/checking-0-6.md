@@ -223,3 +223,66 @@ After an interrupted restore, `tidewell changes` ended without an error, and wit
 **A step of `retry --all` could commit in part**, as its author had feared. That needs an entry to fill up within the step, so no run met it either. A test that ends the log at each possible place did, and [a step is now one entry](in-bulk.md#failures-go-in-steps).
 
 These runs did not judge traces, feeds through a whole restore, overlapping prefixes, a rotation of a provider's keys, or links that are slow.
+
+## The final check
+
+A fourth check, again by a model that had written none of it, ran on f48ee1a1, built without LTO. **No run on it gave a wrong answer, lost a write or stalled.**
+Each run had four cores, on a host whose load average was 40 to 90 on 32. No seed was run twice.
+
+The adapted recorder of the earlier checks was gone, so its changes were made again: sends name their tenant and must reach only that one, no cancel is left to an operator unless the run began on 0.5.0, and "attempts wait" goes by marks.
+"Files", "cut", the firewall, the graphs' demand for `merged`, and the judges of batches and `retry --all` were not rebuilt. So **those have not been run on the final code,** and nor have slow links. Python's batches of four are judged.
+
+### The new subjects
+
+They run beside the usual load, under its faults. The judge catches all 58 errors that are planted in their records, and all 141 in the usual one.
+
+| Promise | How it is judged |
+|---|---|
+| A feed skips, reorders and invents nothing, and crosses no tenants | Each space has one writer, and some are deleted again and again. Consumers use HTTP, the npm package, the command and both Python clients. Each item, and each copy at `more: false`, is held against the writer's answers. |
+| A feed misleads nobody through a whole restore | Old cursors go on in three restored clusters. Each must be reset before its first change, and end with the restored documents. |
+| No run sees half a release | Handlers, queries, derived values, indexes, watches and listings report it, through trials, rollbacks and releases that do not compile, under two overlapping prefixes. After `moving` is 0, no space may show an earlier one. Restored clusters must have whole releases. |
+| Only a provider's right tokens count | One provider rotates keys of all three algorithms every few seconds, and is often down in one of four ways. A withdrawn key or a removed audience must never work again. Another rotates once and is then down for good, and its tokens must work through every fault, and in restored clusters. |
+| `retry`, `key` and `limit` hold, with one true reply | A server on its own thread notes arrivals. It allows them 250 ms of jitter, and limits are not judged while a node is frozen. |
+| Parts come in order, and the reply's attempt has the whole text | The server splits characters between writes, and breaks answers off. |
+| Only what has committed is exported or traced, once | A collector that refuses a tenth of the batches decodes the protocol by hand. Spans, lines and hops are held against documents that the runs wrote. Away from faults 98% must arrive. No batch may hold a word that is in every payload, user and path. |
+| Python's calls take effect once, and its watches show whole states | Timeouts go down to 10 ms, and calls are repeated as the manual says. |
+| A large read is whole, and a key finds only its own user's event | Reads of up to 2.6 MB go through any node, and are compared byte for byte. |
+
+### The runs
+
+"All" is 130 s of faults drawn from 59 kinds, with cuts and wrong clocks, and with known issues counted as failures. Together the runs met every kind.
+
+| Seeds | Run | Faults | Result |
+|---|---|---|---|
+| 91001 to 91005 | All | 54 | Passed |
+| 91006 to 91010 | All, apart | 55 | Passed |
+| 91011 to 91014 | All, with the new subjects, two of them apart | 37 | Passed |
+| 91021, and apart 91022 | Real binaries of a35585d0, rolled forward, back and forward, and finalized. Nodes were killed, paused and emptied while both releases ran. | 30, with the rolls | Passed |
+| 91031 to 91033 | Disks that fill up and lose what was not synced; the second apart, the third with the new subjects | 53 | Passed |
+| | Moves | 31 | Passed |
+| 91041, 91042 | The four kinds that no seed had drawn, corrupt files, and growth beside a dead store | 11 | Passed |
+| 91043 | All stores put back to snapshots, apart | 6 | Passed |
+| 91044 | Graphs | 10 | Passed |
+
+Before that, the same kinds of run were made on fccc41ce and on b342e561, at a load average of up to 180. They and one experiment showed two things.
+
+**Seeds 60111 and 80111 were a real fault.** A restore to a true time was never wrong, since a point's date was always an upper bound. But the command printed that bound as the date, and moved it later.
+With one clock an hour ahead and one machine dead, it said "as of 11:29:59" at 10:30:00, and a restore to that printed time brought back a write from after the point. Since 2cf640dc such points are printed once their dates are known.
+The same experiment now gives true dates, and the right state. The rule on dates has no exception, but expects those lines late.
+
+**An attempt can leave after `forMs`.** In seed 90211, with 1,000 ms allowed, the third arrived 1,557 ms after the first. It is judged when it is counted, and leaves once that has committed, which two kills had delayed.
+The code was not changed. The manual now says so, and **the rule was eased** to allow 5 s where a node was harmed, and still 500 ms elsewhere.
+
+The first runs of the new subjects also failed for four mistakes of the recorder's own. It gave two providers the same users, which is refused. It took a former tenant's late 401 for a wrong answer.
+It expected a `traceparent` on the requests of a post that had none. And it left snapshots unread, and then waited for a further one. The manual's rewrite had dropped that limit under heavy writes, and has it again.
+
+### The tests that changed last
+
+| Test | Verdict |
+|---|---|
+| `harm_that_lasts_…` | Stricter on time, with 20 s for 30. Slightly looser otherwise: a handover for balance away from the store in its spell would pass. |
+| The console's search box, the marks of the releases' simulation, and the dry run of a release | As strict |
+| A release before `finalize` | As strict, but over HTTP, so the command's message is no longer tested there. |
+| The replica's `clocks.rs` | As strict at version 6, with the wider window. At version 5 it tests only the plain margin, and no pause or slow link. |
+| A watch that stands still, and a restored shard that loses its source | As strict |
+| Reads of 30 MB | Its successor tests the transport alone, and passed without a node ever using parts. `a_long_answer_crosses_a_link_in_many_writes` was added for that. |
