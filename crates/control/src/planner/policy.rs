@@ -2,6 +2,9 @@
 
 use tidewell_model::Millis;
 
+/// A leader counts a transfer as progress only once it has lasted 9 s, so a shorter patience would end every long one.
+const LEAST_TIME_TO_GET_ON: Millis = 15_000;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Policy {
     /// A copy that its leader has not heard for this long is replaced.
@@ -33,7 +36,7 @@ impl Default for Policy {
 impl Policy {
     /// A copy that is behind, and has made no progress for this long, is replaced.
     pub fn stuck_after(&self) -> Millis {
-        5 * self.replace_after
+        (5 * self.replace_after).max(LEAST_TIME_TO_GET_ON)
     }
 
     /// A store that has been nearly full for this long gives up a shard.
