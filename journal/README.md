@@ -6,7 +6,7 @@ entries mention were made by models, and their testers and readers were models t
 
 | Topic | Entries |
 |---|---|
-| The aim | [The main job](main-job.md), [a real application](a-real-application.md), [the benchmarks in full](benchmark-rules.md), [the baseline](baseline.md), the figures of [the first](first-release-figures.md), [second](second-release-figures.md), [fourth](fourth-release-figures.md) and [fifth release](fifth-release-figures.md) |
+| The aim | [The main job](main-job.md), [a real application](a-real-application.md), [the benchmarks in full](benchmark-rules.md), [the baseline](baseline.md), the figures of [the first](first-release-figures.md), [second](second-release-figures.md), [fourth](fourth-release-figures.md), [fifth](fifth-release-figures.md) and [sixth release](sixth-release-figures.md) |
 | The code's shape | [Cores and drivers](cores-and-drivers.md), [layout](layout.md), [a space](shape-of-a-space.md) and [its parts](executor-parts.md), [a header](shape-of-a-header.md), [the rules in parts](parts-of-the-rules.md), [what we assume of libraries](libraries.md), [running the checks](running-the-checks.md) |
 | The path of an event | [One commit](one-commit.md), [one edit](one-edit.md), [the tick](tick.md), [costs that follow the load](costs-follow-load.md), [rounds](rounds.md), [new keys](new-keys.md), [effects in bulk](effects-in-bulk.md), [packed entries](packed-entries.md), [waiting deltas](waiting-deltas.md), [old rows](old-rows-stay-where-they-lie.md), [buffers by lane](buffers-by-lane.md), [the cost of a run](cost-of-a-run.md), [pages and lanes](pages-and-lanes.md), [the steps together](the-steps-together.md), [three machines](three-machines.md) |
 | Clients | [Gateway](gateway.md), [watches](watches.md), [fan-out](fan-out.md), [change feeds](change-feeds.md), [the package and `dev`](sdk.md), [console](console.md), [seeing trouble](seeing-trouble.md), [shared connections](shared-connections.md), [keys and conditions](keys-and-conditions.md), [copying a space](copying-a-space.md), [optimistic edits](optimistic-edits.md), [watches over HTTP](watches-over-http.md), [proxies](proxies.md), [plain records and CSV](plain-records-and-csv.md), [the test engine](test-engine.md), [noticing silence](noticing-silence.md), [a post's 404](a-posts-404-is-final.md), [kept refusals](kept-refusals.md), [identity providers](identity-providers.md), [the Python client](python-client.md) |

@@ -24,6 +24,8 @@ These are the latest figures. Times are in ms. "Nine" is [nine separate machines
 | Five times, from some tenants | The same, and no other refused | Three nodes, 4,000/s steady: 8,711/s in all; a p99 of 396; 1,225 of 154,000 others refused | Met; **missed; missed** | [Refusals take CPU time, and the first second is dear](bystanders.md#what-stands-in-the-way). The nodes stood at 98%. |
 | `cold`, on two cores | 3 s; none refused; the others' p99 doubled at most | 2.5 to 2.7 s, none refused. The others' p99 last rose 1.5 to 2.9 times. | Met; met; **missed** in one of three | The burst's loads share the others' lanes. Nodes of four cores were not run. |
 
+On eight cores of their own, the release's build then passed the scripts for no fault, growing, shrinking, a repair and a rolling restart three times each, [with no wait over 192](sixth-release-figures.md#the-final-check). Those runs are shorter than the targets ask. On [robbed machines](nine-machines.md#9-the-release-on-nine-and-on-six) it was not calm.
+
 ## The method
 
 Nodes of one core each ran `bench tidewell --scale 0.25 --doc-scale 0.05 --client shared` or a shape near it, in builds without link-time or profile-guided optimisation. Every answer was right. Times are in ms, from post to commit.

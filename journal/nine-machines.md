@@ -170,3 +170,56 @@ We had suspected the rule for an engine that takes no work for 30 s. It was the 
 
 With [that mended](bulk-and-leaders.md), other machines of the same kind loaded the documents in about 125 s, and **no shard changed its leader.** Their hosts took 7%.
 Events began at the full rate at once, on cold spaces and beside the load's compactions. In those 20 s, 3,231 of 500,000 missed, and one machine with 19% stolen was relieved of three shards.
+
+## 9. The release, on nine and on six
+
+`f48ee1a1`. Five clusters with 228 cores in all ran at the same time, and **these were the worst hosts that we have met.** We cannot rule out that our own clusters robbed each other, but the theft went on after most had been given back.
+Figures are of all generators together. One or more of those was marked as late in every stage. Every answer was right. Loading changed no leader.
+
+| Nine, five minutes each | p50 | p99 | The median second's p99 | Longest | Effect p99 | Update p99 | Refused | Node's µs an event |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 20 | 112 | 75 | 797 | 194 | 117 | 0 | 497 |
+| 2 | 16 | 119 | 50 | 970 | 218 | 139 | 0 | 480 |
+| 3 | 17 | 312 | 107 | 2,849 | 597 | 335 | 4,543 | 484 |
+| 4 | 22 | 150 | 72 | 880 | 213 | 157 | 5,444 | 495 |
+| 5 | 24 | 268 | 98 | 1,862 | 418 | 269 | 16,654 | 525 |
+| 6 | 28 | 478 | 151 | 2,847 | 594 | 329 | 41,965 | 553 |
+| 7 | 34 | 301 | 159 | 1,659 | 387 | 297 | 3,739 | 566 |
+| Four more, in which one falls silent | 33 | 219 | 116 | 3,490, repeats included | 392 | 216 | 6,902, and 2,704 cut off | |
+
+**It stayed far outside the limits.** Over the first 30 minutes the hosts took 6, 15, 7, 32, 14, 12, 52, 6 and 17% of the servers, and each of seven lost over 45% for ten seconds. In the second stage a bare log had a p99 of 47 to 53, which is the whole limit.
+There were 81 handovers for `waiting`, and 42 that gave shares back. The later stages were slower and dearer. We did not separate the theft from the growth of the data.
+
+The silence came after a pause for the check of the answers. Its refusals ended after eight seconds. The last of its 24 copies was ordered only after 222 s, against a whole repair of 105 to 135 s on better hosts.
+Recorded clients ran for 14 minutes before it and through it. Their 125,571 posts and 496,733 runs broke no promise.
+
+**Six machines carried the same service** for ten minutes, with a p99 of 155 and 130, and 5,556 of 15 million refused. Their hosts took 4 to 18%, and the bare log had 70 to 82. An event took 401 µs. At 0.4.0, six had refused 8%.
+
+## 10. Three and twelve, and the feed again
+
+| Machines | Offered, for five minutes | Missed, % | p50 | p99 | Effect p99 | Node's µs an event |
+|---|---|---|---|---|---|---|
+| 3 | 10,000 | 0 | 17 | 54 | 92 | 446 |
+| 3 | 15,000 | 0 | 21 | 91 | 136 | 352 |
+| 3 | 25,000 | 9.5 | 49 | | | 330 |
+| 3 | 30,000 | 17 | 61 | | | 330 |
+| 3, HTTP | 10,000 | 0.35 | 25 | 659 | 802 | 523 |
+| 3, HTTP | 20,000 | 15 | 1,190 | | | 433 |
+| 12 | 40,000 | 0.03 | 24 | 197 | 358 | 408 |
+| 12 | 60,000 | 0.04 | 27 | 182 | 253 | 308 |
+| 12 | 100,000 | 8.0 | 60 | | | 277 |
+
+None is within the limits. The twelve completed at most 91,000 a second, which is 92% of the three's 24,850 for each. Two of them lost 45% to their hosts throughout, and one of those lost shards in elections. Their bare log had a p99 of 170 to 200.
+
+The three did far worse than in [the third run](#3-three-and-twelve-machines), where an event took 241 µs at 15,000. So the same three then ran new clusters of both versions in turn, for a minute each at 15,000 a second.
+
+| | Missed, % | p50 | p99 | Effect p99 |
+|---|---|---|---|---|
+| a35585d0 | 0.9, 0.0 | 29, 31 | 822, 81 | 809, 151 |
+| 0.6.0 | 0, 1.0 | 29, 21 | 82, 820 | 144, 628 |
+
+So these machines are slow for both, and two runs of each show no difference. The build of the third run was not put on them.
+
+**The feed still misses.** Nine of the twelve, with 6 to 45% stolen, made 35 MB of JSON a second. One consumer was 0.6 s behind at the median and 8.7 s at the p99. After 33 s away it read 41 MB a second, against a target of three times the changes, and had not caught up after 66 s.
+It was busy for 8% of the time, so our guess that its machine was the limit was wrong. A bare TCP stream to it from three of the idle servers carried 82, 252 and 63 MB a second, and a page needs all shards' leaders, the most robbed too.
+The copy that it kept was right. The feed cost about 1% of CPU time, which is within that run's noise.

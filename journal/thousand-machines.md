@@ -70,7 +70,7 @@ Twelve one-core machines ran a new cluster of each version twice, in turn, with 
 | 150 | a35585d0 | 12.8, 12.8 | 58, 76 | 0.26, 0.29 | 3.3 |
 | | New | 15.4, 14.3 | 92, 143 | 0.32, 0.32 | 2.5 |
 
-**On one core at a light load, the new code is the slower one.** It takes about 0.04 of a core more at either rate. Our earlier tables had compared it with `b5438b06` on other hosts, and hid that.
+That build took about 0.04 of a core more at either rate. **We concluded that the new code was the slower one on one core, and that was wrong:** see the release's own build below.
 In the last run one machine was so slow that it was relieved of shards, so that run's tail says little.
 
 Three local nodes of one core showed the same at 50 a second each: 186 ms of CPU time a second against 155, though with a lower p99, of 7 against 9 ms.
@@ -84,6 +84,18 @@ Three local nodes of one core showed the same at 50 a second each: 186 ms of CPU
 
 The profile is flat: no function of ours has half a percent, and each waking finds cold caches. The lane wakes half again as often, and each of Raft's wakings looks at four times as many copies.
 The rests, the gathering and the leader's late sync, which [pay at thousands of events a second](costs-follow-load.md), probably make the longer median. They were not switched off one by one here.
+
+The release's own build, `f48ee1a1` with link-time optimisation and a fresh profile, then ran three times in turn with a35585d0 on twelve other machines.
+
+| Events a second for each | Version | p50 | p99 | The node's share of the core |
+|---|---|---|---|---|
+| 50 | a35585d0 | 13.1, 10.0, 7.8 | 60, 102, 34 | 0.22, 0.18, 0.17 |
+| | 0.6.0 | 7.7, 11.8, 7.6 | 49, 80, 184 | 0.14, 0.14, 0.14 |
+| 150 | a35585d0 | 17.9, 21.5, 14.6 | 80, 377, 63 | 0.27, 0.29, 0.27 |
+| | 0.6.0 | 15.1, 16.9, 15.4 | 127, 143, 201 | 0.23, 0.23, 0.23 |
+
+It takes a sixth less CPU time than a35585d0. So where every waking finds cold caches, the layout of the code seems to be worth far more than the 12% that it gains on a busy node, and a build without it misleads.
+The tails vary fivefold from run to run. The new code had the longer one in seven of the ten pairs of both tables, which is too few to tell.
 
 ## The curve
 
