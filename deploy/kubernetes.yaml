@@ -63,7 +63,7 @@ spec:
                 matchLabels: { app: tidewell }
       containers:
         - name: tidewell
-          image: tidewell:0.6.0
+          image: tidewell:0.7.0
           env:
             - { name: POD, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
             - { name: NAMESPACE, valueFrom: { fieldRef: { fieldPath: metadata.namespace } } }

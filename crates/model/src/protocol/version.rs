@@ -16,6 +16,8 @@ pub type Version = u8;
 pub const FIRST: Version = 4;
 /// What release 0.6.0 adds to messages and rows is used only from this one on.
 pub const SIXTH: Version = 6;
+/// What release 0.7.0 adds to messages and rows is used only from this one on.
+pub const SEVENTH: Version = 7;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Versions {
@@ -24,7 +26,7 @@ pub struct Versions {
 }
 
 impl Versions {
-    pub const OF_THIS_RELEASE: Self = Self { oldest: SIXTH - 1, newest: SIXTH };
+    pub const OF_THIS_RELEASE: Self = Self { oldest: SIXTH, newest: SEVENTH };
 
     /// Those of the release that brings the next version.
     pub const fn next(self) -> Self {

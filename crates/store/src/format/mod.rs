@@ -18,7 +18,7 @@ pub mod usage;
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidewell_model::version::{SIXTH, Version, Versions};
+use tidewell_model::version::{SEVENTH, Version, Versions};
 pub use tidewell_model::wire::append;
 
 pub use aging::{Aging, period_around, period_of_keys, tables_of};
@@ -69,7 +69,7 @@ pub fn encode_into<T: Serialize>(bytes: &mut Vec<u8>, row: &T) {
 
 /// Begins the row with its cluster's version, by which a cluster that has an earlier one refuses its backup.
 pub fn encode_at<T: Serialize>(version: Version, bytes: &mut Vec<u8>, row: &T) {
-    append(bytes, &(version.min(SIXTH), row));
+    append(bytes, &(version.min(SEVENTH), row));
 }
 
 pub fn encoded_size<T: Serialize>(value: &T) -> usize {
@@ -98,7 +98,7 @@ fn try_decode<T: Row>(bytes: &[u8]) -> Option<T> {
     match bytes.split_first()? {
         #[cfg(feature = "next")]
         (&NEWEST_FORMAT, row) => next::decode(row),
-        (VERSION..=SIXTH, row) => whole(row),
+        (VERSION..=SEVENTH, row) => whole(row),
         (3, row) => T::from_format_3(row),
         (2, row) => T::from_format_2(row),
         (1, row) => T::from_format_1(row),
@@ -109,7 +109,7 @@ fn try_decode<T: Row>(bytes: &[u8]) -> Option<T> {
 /// Decodes the first fields of a row, which must be the same in every format.
 pub fn decode_start<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
     let (version, row) = bytes.split_first()?;
-    (1..=SIXTH).contains(version).then(|| postcard::take_from_bytes(row).ok())?
+    (1..=SEVENTH).contains(version).then(|| postcard::take_from_bytes(row).ok())?
 }
 
 pub fn whole<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
