@@ -122,7 +122,7 @@ mod tests {
 
         fn hear(&mut self, now: Millis, names: &str, newest: Version, cluster_version: Version) {
             for name in names.split(' ') {
-                let build = Build { release: "".into(), versions: Versions { oldest: 5, newest } };
+                let build = Build { release: "".into(), versions: Versions { oldest: 6, newest } };
                 self.0.builds.hear(now, store(name).id(), build, cluster_version);
             }
         }
@@ -139,36 +139,36 @@ mod tests {
 
     #[test]
     fn the_version_rises_once_all_support_it_and_is_final_once_all_have_it() {
-        let mut rig = Rig::founded_at(5);
-        rig.hear(1, "a b c", 5, 5);
-        assert_eq!(rig.ask(2), "5");
-        rig.hear(3, "a", 6, 5);
+        let mut rig = Rig::founded_at(6);
+        rig.hear(1, "a b c", 6, 6);
+        assert_eq!(rig.ask(2), "6");
+        rig.hear(3, "a", 7, 6);
         assert!(rig.ask(4).contains("support no later one (b, c)"));
-        rig.hear(5, "b c", 6, 5);
-        assert_eq!(rig.ask(6), "5 a b c");
-        rig.hear(7, "a b c", 6, 5);
-        assert_eq!(rig.ask(8), "6 a b c");
-        rig.hear(9, "a b", 6, 6);
-        assert_eq!(rig.ask(10), "6 c");
+        rig.hear(5, "b c", 7, 6);
+        assert_eq!(rig.ask(6), "6 a b c");
+        rig.hear(7, "a b c", 7, 6);
+        assert_eq!(rig.ask(8), "7 a b c");
+        rig.hear(9, "a b", 7, 7);
+        assert_eq!(rig.ask(10), "7 c");
 
         let mut next = Rig::open(rig.1, &MapChange::default());
-        next.hear(1, "a b c", 6, 6);
-        assert_eq!(next.ask(2), "6");
+        next.hear(1, "a b c", 7, 7);
+        assert_eq!(next.ask(2), "7");
     }
 
     #[test]
     fn a_node_that_has_just_stopped_or_gone_back_keeps_the_version_down() {
-        let mut rig = Rig::founded_at(5);
-        rig.hear(1, "a b c", 6, 5);
+        let mut rig = Rig::founded_at(6);
+        rig.hear(1, "a b c", 7, 6);
         rig.ask(2);
-        rig.hear(3, "a b", 6, 5);
-        assert_eq!(rig.ask(4), "5 c");
-        rig.hear(5, "c", 5, 5);
+        rig.hear(3, "a b", 7, 6);
+        assert_eq!(rig.ask(4), "6 c");
+        rig.hear(5, "c", 6, 6);
         assert!(rig.ask(6).contains("support no later one (c)"));
-        rig.hear(7, "c", 6, 5);
+        rig.hear(7, "c", 7, 6);
         rig.0.roll.hear_of_silence(8, store("c").id(), None);
         assert!(rig.ask(9).contains("are down (c)"));
-        assert_eq!(rig.0.atlas.cluster_version(), 5);
+        assert_eq!(rig.0.atlas.cluster_version(), 6);
     }
 
     #[test]

@@ -17,9 +17,14 @@ fn released(name: &str) -> String {
     std::fs::read_to_string(path_of(name, Versions::OF_THIS_RELEASE.oldest)).unwrap()
 }
 
-fn compare(name: &str, describe: impl FnOnce(&str) -> String) {
+/// Earlier pins only keep the samples in their order.
+const FIRST_PINNED: Version = 5;
+
+fn compare(name: &str, describe: impl FnOnce(&[String]) -> String) {
+    let read = |version| std::fs::read_to_string(path_of(name, version)).unwrap();
+    let releases = Vec::from_iter((FIRST_PINNED..=Versions::OF_THIS_RELEASE.oldest).map(read));
     let (released, path) = (released(name), path_of(name, Versions::OF_THIS_RELEASE.newest));
-    let now = describe(&released);
+    let now = describe(&releases);
     let lines = BTreeSet::from_iter(now.lines());
     for line in released.lines() {
         assert!(lines.contains(line), "the release before needs this line of {name}: {line}");
@@ -32,8 +37,8 @@ fn compare(name: &str, describe: impl FnOnce(&str) -> String) {
     assert!(now == then, "see docs/storage-format.md before changing {path}: {first_difference:#?}");
 }
 
-fn lines_of<T: Serialize + DeserializeOwned>(released: &str) -> String {
-    samples::describe(released, |sample: &T| {
+fn lines_of<T: Serialize + DeserializeOwned>(releases: &[String]) -> String {
+    samples::describe(releases, |sample: &T| {
         let bytes = postcard::to_stdvec(sample).unwrap();
         assert_eq!(postcard::to_stdvec(&wire::whole::<T>(&bytes).unwrap()).unwrap(), bytes);
         // The first only tells which of the crate's types it is.
@@ -49,7 +54,7 @@ fn the_wire_has_not_changed() {
         assert_eq!(Vec::from_iter(wire::decode(frame.clone().into())), [Ok(message.clone())]);
         frame
     };
-    compare("wire", |released| samples::describe(released, encode) + tidewell_sandbox::EDITION);
+    compare("wire", |releases| samples::describe(releases, encode) + tidewell_sandbox::EDITION);
 }
 
 #[test]

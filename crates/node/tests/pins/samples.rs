@@ -22,13 +22,18 @@ struct Sampler {
 
 /// A line for each variant, with the bytes of a value that has it, and one for each struct.
 ///
-/// An enum's samples are made where it is first met. So the variants in `released` go first, and a new one moves no line.
-pub fn describe<T: DeserializeOwned>(released: &str, encode: impl Fn(&T) -> Vec<u8>) -> String {
+/// An enum's samples are made where it is first met. So variants go by their release, and a new one moves no line.
+pub fn describe<T: DeserializeOwned>(releases: &[String], encode: impl Fn(&T) -> Vec<u8>) -> String {
     let (mut sampler, mut lines) = (Sampler::default(), BTreeSet::new());
     T::deserialize(&mut sampler).unwrap();
-    let released = BTreeSet::from_iter(released.lines().filter_map(|line| line.split(' ').next()));
+    let names = Vec::from_iter(
+        releases
+            .iter()
+            .map(|pins| BTreeSet::from_iter(pins.lines().filter_map(|line| line.split(' ').next()))),
+    );
+    let release_of = |name: &str| names.iter().position(|it| it.contains(name)).unwrap_or(names.len());
     let next = |plans: &mut VecDeque<(String, Vec<u32>)>| {
-        plans.remove(plans.iter().position(|(name, _)| released.contains(name.as_str())).unwrap_or(0))
+        plans.remove((0..plans.len()).min_by_key(|&place| release_of(&plans[place].0))?)
     };
     while let Some((name, plan)) = next(&mut sampler.plans) {
         (sampler.plan, sampler.taken) = (plan, Vec::new());
