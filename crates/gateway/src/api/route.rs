@@ -250,10 +250,10 @@ impl<'a> Route<'a> {
         )
     }
 
-    /// The admin founds, inspects and recovers a cluster with these, when no other clock may be there to ask.
+    /// The admin founds and recovers a cluster with these, and learns what to recover, when no other clock may be there to ask.
     pub fn must_work_alone(self) -> bool {
         use Route::*;
-        matches!(self, Metrics | Cluster | ClusterHistory | Found | GiveUp | Resume | Recover | Retire(_))
+        matches!(self, Cluster | Found | GiveUp | Resume | Recover | Retire(_))
     }
 
     pub fn needs_a_witness(self) -> bool {

@@ -20,6 +20,8 @@ pub struct Now {
     pub wall: UnixMs,
     /// Clocks disagree, or too few have been heard: no event is accepted, and nothing falls due.
     pub is_unknown: bool,
+    /// No time has been proved to this process, so `wall` is only what some clock shows.
+    pub is_guess: bool,
     /// For what must hold at every possible time, such as a token's validity.
     pub doubt: Doubt,
     /// For measuring delays.
@@ -29,7 +31,7 @@ pub struct Now {
     pub unchecked_from: Option<Millis>,
     /// In such a larger cluster, over half of the machines have been silent for a while.
     pub lacks_referees: bool,
-    /// The cluster may have other machines, but this process has not heard any of their clocks.
+    /// The cluster may have other machines, but this process has heard none of their clocks, or too few to trust its guess.
     pub is_unwitnessed: bool,
     /// How far most clocks have lately gone back. They may yet return.
     pub set_back: Millis,
@@ -37,6 +39,16 @@ pub struct Now {
     pub returned_at: UnixMs,
     /// How much earlier and how much later it may be, if most clocks are wrong.
     pub rivals: (Millis, Millis),
+    /// `None` where there is no other machine, and so no other time.
+    pub even_run: Option<EvenRun>,
+}
+
+/// The span for which a node's time has kept pace with its monotonic clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct EvenRun {
+    pub since: UnixMs,
+    /// The most that it has gained in that span, which is no more than [`Doubt::JITTER`].
+    pub gain: Millis,
 }
 
 impl Now {

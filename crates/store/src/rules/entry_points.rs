@@ -271,7 +271,7 @@ entry_points! {
         pub(super) fn set_timer(cause: &Event, delay: Millis, timer: &Timer) -> Result<()>;
         pub(super) fn cancel_timers_of(program: &Name) -> Result<()>;
         pub(super) fn cancel_timer_at(timer_key: TimerKey) -> Result<Seq>;
-        pub(super) fn fire_timers(now: UnixMs, budget: &mut usize) -> Result<()>;
+        pub(super) fn fire_timers(now: UnixMs, budget: &mut usize) -> Result<Option<UnixMs>>;
         pub(super) fn queue_marker(program: &Name, given: Option<Seq>) -> Result<Seq>;
         pub(super) fn fire_due_timers(marker: Seq) -> Result<()>;
         pub(super) fn is_orphaned(timer: &Timer) -> Result<bool>;
@@ -279,7 +279,7 @@ entry_points! {
         pub(super) fn fire_timers_without_marker(through: Seq) -> Result<()>;
     }
     Schedules {
-        pub fn fire_due(now: UnixMs, budget: &mut usize) -> Result<()>;
+        pub fn fire_due(now: UnixMs, budget: &mut usize) -> Result<Option<UnixMs>>;
         pub(super) fn arm(program: &Name, schedules: &[Schedule], is_paused: bool) -> Result<()>;
     }
     Requests {

@@ -422,18 +422,31 @@ fn a_leader_that_has_heard_too_few_clocks_calls_no_key_expired() {
 
 #[test]
 fn a_leader_in_doubt_of_the_time_takes_fresh_keys_and_runs_no_forgotten_one_again() {
-    for is_ahead in [false, true] {
+    // The wrong clock may show the very time at which the forgotten key was made.
+    for (earlier, later) in [(10 * RETENTION, 0), (RETENTION * 3 / 2, 0), (0, 10 * RETENTION)] {
         let world = &mut World::new(Mode::Warm);
         world.install("a");
         let forgotten = uuid_v7(world.now.wall);
         seq_of(world, &forgotten);
         world.pass(RETENTION * 3 / 2);
-        let fresh = uuid_v7(world.now.wall);
-        world.now.wall += if is_ahead { 10 * RETENTION } else { 0 };
-        world.now.doubt.earlier = 10 * RETENTION;
-        seq_of(world, &fresh);
-        let refusal = if is_ahead { ErrorCode::KeyExpired } else { ErrorCode::Unavailable };
+        (world.now.doubt.earlier, world.now.doubt.later) = (earlier, later);
+        seq_of(world, &uuid_v7(world.now.wall));
+        let refusal = if earlier == 0 { ErrorCode::KeyExpired } else { ErrorCode::Unavailable };
         assert_eq!(code_of(world.call("a", post("1", Some(&forgotten), 0))), refusal);
+    }
+}
+
+#[test]
+fn a_leader_that_only_guesses_the_time_runs_no_forgotten_key_again() {
+    for is_unwitnessed in [false, true] {
+        let world = &mut World::new(Mode::Warm);
+        world.install("a");
+        let (forgotten, made_at) = (uuid_v7(world.now.wall), world.now.wall);
+        seq_of(world, &forgotten);
+        world.pass(RETENTION * 3 / 2);
+        (world.now.wall, world.now.is_guess, world.now.is_unwitnessed) = (made_at, true, is_unwitnessed);
+        world.now.doubt.later = if is_unwitnessed { 0 } else { RETENTION * 3 / 2 };
+        assert_eq!(code_of(world.call("a", post("1", Some(&forgotten), 0))), ErrorCode::Unavailable);
     }
 }
 

@@ -57,7 +57,7 @@ pub struct Comparison {
     verdict: Verdict,
     proved_at: Option<Millis>,
     lacks_answers: bool,
-    /// The time on which clocks last agreed. In a doubt it is the best guess, and proves nothing.
+    /// The time that was last proved, carried forward. Only another proof moves it, so a minority never does.
     agreed: Option<Origin>,
     jumped_at: Option<Millis>,
     outgoing: Vec<(NodeId, TimeMessage)>,
@@ -130,6 +130,7 @@ impl Comparison {
         let (verdict, origin) = (&mut self.verdict, time as i64 - now as i64);
         if verdict.proven == Proven::Neither && !has_gap && agree(origin, verdict.own) {
             (verdict.proven, verdict.bounds) = (Proven::Earliest, verdict.bounds.join(Bounds::at(origin)));
+            self.agreed.get_or_insert(verdict.own);
         }
     }
 
@@ -265,6 +266,7 @@ impl Comparison {
         self.sightings.retain(|it| now <= it.after + life);
         if self.other_machines > 0 {
             self.judge(reading);
+            self.verdict.pace = self.verdict.pace.at(self.verdict.for_stamping(), now);
             self.note_outvoted_clocks(reading);
             if now >= self.asks_at || self.may_be_running_ahead() && now >= self.asked_at + TICK {
                 self.ask(Moment { line: reading.line, ms: now });
@@ -352,15 +354,16 @@ impl Comparison {
             // A slow answer is no sign of another time.
             let nearest = clocks.iter().map(|it| Bounds::at(it.clock.nearest_to(own)));
             let heard = nearest.fold(Bounds::at(own), Bounds::join);
-            let likeliest = if is_late && hears_another { heard.nearest_to(guess) } else { guess };
-            self.agreed = self.agreed.map(|_| likeliest);
+            let shown = if is_late && hears_another { heard.nearest_to(guess) } else { guess };
+            // A proved time has come. It may be later by now, if the monotonic clock has stood still.
+            let likeliest = self.agreed.filter(|&it| shown <= it + Doubt::LEEWAY as Origin).unwrap_or(shown);
             // Meanwhile the guess is no time that half of the clocks rule out.
             let half = by_half().filter(|_| hears_another);
             let likeliest = half.map_or(likeliest, |it| it.bounds.nearest_to(likeliest));
             *verdict = Verdict { likeliest, ..verdict.outdated(heard) };
             // Before the others could answer, one clock that stepped back would be all that is left.
             if is_late {
-                verdict.bounds.latest = heard.latest;
+                verdict.bounds.latest = heard.latest.max(likeliest);
             }
         }
         // Silence does not clear a clock that has been contradicted.
@@ -372,8 +375,12 @@ impl Comparison {
         }
         // Slow answers back any time that they do not contradict, so an overload refuses no event. Witnesses see to the rest.
         let backers = clocks.iter().filter(|it| backs(it.clock, verdict.likeliest)).count();
+        // A few machines may keep a time that was proved, but only most can bring a new one.
+        let was_proved = self.agreed.is_some_and(|it| backs(Bounds::at(it), verdict.likeliest));
+        verdict.is_guess = self.agreed.is_none();
+        let too_few = if was_proved { (machines / 2).min(MOST_REFEREES) } else { machines / 2 };
         verdict.is_backed = proof.is_some_and(|it| it.bounds.width() <= Doubt::LEEWAY)
-            || backers > (machines / 2).min(MOST_REFEREES).max(clocks.len() / 2)
+            || backers > too_few.max(clocks.len() / 2)
             || is_still_backed && backers == clocks.len();
         let is_outvoted = |clock: Bounds| proof.is_some_and(|it| clock.latest < it.bounds.earliest);
         let rivals = clocks.iter().filter(|it| backs(it.clock, verdict.likeliest) && !is_outvoted(it.clock));

@@ -11,6 +11,7 @@ mod comparison;
 mod holders;
 mod neighbours;
 mod note;
+mod pace;
 mod rivals;
 mod setback;
 #[cfg(test)]

@@ -4,6 +4,7 @@ use tidewell_model::time::{Bounds, Moment, Origin};
 use tidewell_model::{Doubt, Millis, Now, Proven};
 use tidewell_replica::Clocks;
 
+use super::pace::Pace;
 use super::setback::Setback;
 
 pub fn agree(one: Origin, other: Origin) -> bool {
@@ -44,9 +45,12 @@ pub struct Verdict {
     pub(super) hears_few: bool,
     /// See [`Now::is_unwitnessed`].
     pub(super) is_unwitnessed: bool,
+    /// See [`Now::is_guess`].
+    pub(super) is_guess: bool,
     /// When it is outdated, if nothing has replaced it.
     pub(super) lapses_at: Millis,
     pub(super) setback: Setback,
+    pub(super) pace: Pace,
     /// See [`Now::rivals`].
     pub(super) rivals: Option<Bounds>,
 }
@@ -65,8 +69,10 @@ impl Verdict {
             is_large: false,
             hears_few: false,
             is_unwitnessed: true,
+            is_guess: true,
             lapses_at: 0,
             setback: Setback::default(),
+            pace: Pace::new(own),
             rivals: None,
         }
     }
@@ -82,7 +88,7 @@ impl Verdict {
 
     /// A witness makes an entry wait that is a little ahead of it. So where clocks differ and none is outvoted, all nodes
     /// go by the slowest.
-    fn for_stamping(self) -> Origin {
+    pub(super) fn for_stamping(self) -> Origin {
         self.for_witnessing().min(self.likeliest - self.lead as Origin + Doubt::JITTER as Origin / 2)
     }
 
@@ -130,12 +136,16 @@ impl Reading {
             moment,
             unchecked_from: verdict.is_large.then_some(verdict.unchecked_from),
             lacks_referees: verdict.is_large && verdict.hears_few,
-            is_unwitnessed: verdict.is_unwitnessed,
+            is_guess: verdict.is_guess,
+            is_unwitnessed: verdict.is_unwitnessed
+                || proven == Proven::Neither
+                || verdict.is_guess && proven != Proven::Both,
             rivals: verdict
                 .rivals
                 .map_or((0, 0), |it| (excess(origin - it.earliest), excess(it.latest - origin))),
             set_back: verdict.setback.at(origin, mono),
             returned_at: verdict.setback.returned_at,
+            even_run: Some(verdict.pace.even_run(origin, mono)),
         }
     }
 

@@ -1,16 +1,20 @@
 //! A cancel counts if its event precedes the timer's marker, and its stamp is not after the timer's date.
 //!
+//! Each stamp may be a second off, but the time between two is right if one leader's clock has run evenly from one to the
+//! other. Otherwise a timer with a key waits for that second, and can be cancelled meanwhile, so a timely cancel never loses.
+//!
 //! A stamp may stand for a span: if only two clocks have witnessed it where two may be wrong, if most clocks had gone back
 //! and may have returned, or if a release up to 0.5.0 made it while clocks disagreed. A cancel that this leaves open is
 //! never guessed. Its timer is listed as a failure when it falls due.
 
 use tidewell_model::event::Event;
+use tidewell_model::time::EvenRun;
 use tidewell_model::{Doubt, Millis, Now, Proven, Text, UnixMs};
 
-use crate::format::rows::{Deadline, NamedTimer, Stamp, TIMER_KEYS, timer_name};
+use crate::format::rows::{Deadline, NamedTimer, Stamp, TIMER_KEYS, Timer, TimerKey, timer_name};
 use crate::part;
 use crate::problem::{Result, absent_if_malformed};
-use crate::rules::Edit;
+use crate::rules::{Edit, Setting};
 
 impl Stamp {
     /// For the start of a timer. Clocks that have gone back may return before the cancel comes.
@@ -55,6 +59,29 @@ impl Stamp {
 }
 
 impl Edit<'_, part::Timers> {
+    /// By how much a delay that began at that stamp may seem longer than it was.
+    fn gain_since(&self, start: Stamp) -> Millis {
+        let Setting { now, led_for, .. } = *self.setting;
+        let is_even = |run: EvenRun| start.at >= run.since.max(now.wall.saturating_sub(led_for));
+        now.even_run.map_or(0, |run| if is_even(run) { run.gain } else { Doubt::TOLERANCE })
+    }
+
+    /// For a timer whose date has come: until when a cancel may still be in time, if that is after `now`.
+    pub(super) fn awaits_cancel(
+        &mut self,
+        timer_key: TimerKey,
+        timer: &Timer,
+        now: UnixMs,
+    ) -> Result<Option<UnixMs>> {
+        let Some(key) = &timer.key else { return Ok(None) };
+        let name = (timer.sender.clone(), timer_name(Some(key), 0));
+        let named = absent_if_malformed(self.get(&TIMER_KEYS, &name))?.filter(|it| it.timer_key == timer_key);
+        let Some(Deadline { start, delay, .. }) = named.and_then(|it| it.deadline) else { return Ok(None) };
+        let due = start.at.saturating_add(delay);
+        let end = due.saturating_add(self.gain_since(start));
+        Ok((due..end).contains(&now).then_some(end))
+    }
+
     /// Frees the key. Unless `cause` was in time, the timer goes on under its number.
     pub(in crate::rules) fn cancel_timer(&mut self, cause: &Event, key: &Text) -> Result<()> {
         if self.header.cold.schedule.timers == 0 {
@@ -70,8 +97,8 @@ impl Edit<'_, part::Timers> {
         let date = Stamp { at: timer_key.0, doubt: Doubt::NONE, moment: None, follows_setback: false };
         let deadline = deadline.unwrap_or(Deadline { event: 0, start: date, delay: 0, cancel: None });
         let cancel = self.stamp_of(cause);
-        let is_in_time =
-            cancel.is_within(deadline.delay, deadline.start.seen_from(cancel.at, self.setting.now));
+        let delay = deadline.delay.saturating_add(self.gain_since(deadline.start));
+        let is_in_time = cancel.is_within(delay, deadline.start.seen_from(cancel.at, self.setting.now));
         if deadline.event == cause.seq || is_in_time == Some(true) {
             return self.delete_timer(timer_key);
         }

@@ -100,7 +100,8 @@ impl Edit<'_, part::Timers> {
         let (reading, is_checked) = (HELD + stopwatch.reading, Some(batch.held_by) <= now.checked_until());
         let span = HELD + stopwatch.next..=if is_checked && now.set_back == 0 { u64::MAX } else { reading };
         let is_wanted = |(at, number): TimerKey| at <= reading || number <= batch.last_timer;
-        let (mut due, next) = self.take_timers(span, is_wanted, budget)?;
+        let (found, next) = self.find_timers(span, is_wanted, budget)?;
+        let mut due = self.take_timers(found)?;
         let batch = if is_checked && *budget > 0 { self.all_held_timers() } else { batch };
         *self.header.stopwatch_mut() = next.map(|next| Stopwatch { next: next - HELD, batch, ..stopwatch });
         for (held @ (at, number), timer) in due.split_off(due.partition_point(|&((at, _), _)| at <= reading))

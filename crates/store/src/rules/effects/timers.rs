@@ -31,6 +31,8 @@ const BYTES_PER_STEP: usize = 4_096;
 /// What operators see as a marker's stream. No real stream can have this name.
 const MARKER_STREAM: &str = "(timers)";
 
+/// Each row's key, and its timer unless that is malformed.
+type Found = Vec<(Vec<u8>, Option<Timer>)>;
 type Taken = Vec<(TimerKey, Timer)>;
 type TakenName = ((Name, (u8, Text)), Option<Deadline>);
 
@@ -154,13 +156,30 @@ impl Edit<'_, part::Timers> {
         }
     }
 
-    /// Fires the timers that are due, and deletes those of removed programs, as far as `budget` goes.
-    pub fn fire_timers(&mut self, now: UnixMs, budget: &mut usize) -> Result<()> {
+    /// Fires the timers that are due, and deletes those of removed programs, as far as `budget` goes. Returns until when
+    /// the next must wait, if its date has come but it can still be cancelled.
+    pub fn fire_timers(&mut self, now: UnixMs, budget: &mut usize) -> Result<Option<UnixMs>> {
+        let mut waits_until = None;
         if let Some(floor) = self.header.cold.schedule.next_timer {
-            let (due, next) = self.take_timers(floor..=now, |_| true, budget)?;
+            let (mut due, mut next) = self.find_timers(floor..=now, |_| true, budget)?;
+            for (place, (key, timer)) in due.iter().enumerate() {
+                let Some((timer_key, timer)) = pair_in(key).zip(timer.as_ref()) else { continue };
+                waits_until = self.awaits_cancel(timer_key, timer, now)?;
+                if waits_until.is_some() {
+                    mark!("a timer waits for a cancel that may be in time");
+                    next = Some(timer_key.0);
+                    due.truncate(place);
+                    break;
+                }
+            }
+            let due = self.take_timers(due)?;
             *self.header.next_timer_mut() = next.filter(|&at| at < HELD);
             self.take_up(due, self.setting.now.wall)?;
         }
+        self.delete_all_orphans(budget).map(|()| waits_until)
+    }
+
+    fn delete_all_orphans(&mut self, budget: &mut usize) -> Result<()> {
         if self.cache.has_no_orphans {
             return Ok(());
         }
@@ -173,13 +192,13 @@ impl Edit<'_, part::Timers> {
         removed.into_iter().try_for_each(|(program, orphans)| self.delete_orphans(&program, orphans, budget))
     }
 
-    /// Deletes the rows of the wanted timers that are due in that span. Also returns when the next is due.
-    pub(super) fn take_timers(
-        &mut self,
+    /// The wanted timers that are due in that span, and when the next is due.
+    pub(super) fn find_timers(
+        &self,
         span: RangeInclusive<u64>,
         is_wanted: impl Fn(TimerKey) -> bool,
         budget: &mut usize,
-    ) -> Result<(Taken, Option<u64>)> {
+    ) -> Result<(Found, Option<u64>)> {
         let (mut rows, mut next) = (Vec::new(), None);
         self.stored.scan(&TIMERS, &Span::all().from(span.start()), |key, row| {
             let is_past = number_in(key).is_some_and(|at| at > *span.end() || *budget == 0);
@@ -187,21 +206,26 @@ impl Edit<'_, part::Timers> {
                 next = next.or(number_in(key));
             } else {
                 *budget = budget.saturating_sub(1 + row.len() / BYTES_PER_STEP);
-                rows.push((key.to_vec(), TIMERS.decode(row)));
+                rows.push((key.to_vec(), TIMERS.decode(row).ok()));
             }
             Ok(!is_past)
         })?;
+        Ok((rows, next))
+    }
+
+    /// Deletes their rows.
+    pub(super) fn take_timers(&mut self, rows: Found) -> Result<Taken> {
         let mut taken = Vec::new();
         for (key, timer) in rows {
             self.delete_scanned(&TIMERS, &key);
-            let Some(timer) = pair_in(&key).zip(timer.ok()) else {
+            let Some(timer) = pair_in(&key).zip(timer) else {
                 self.count_deleted_timer();
                 self.outcomes().report_loss(TIMERS.kind)?;
                 continue;
             };
             taken.push(timer);
         }
-        Ok((taken, next))
+        Ok(taken)
     }
 
     /// Fires them, or puts them behind a marker. `now` is by the clock that their keys go by.

@@ -120,7 +120,7 @@ impl<P> Edit<'_, P> {
         if kept_from > now.doubt.ceiling(now.wall) {
             let message = "this idempotency key is dated over a day ahead: set its maker's clock right";
             return Err(Problem::refused(ErrorCode::KeyExpired, message));
-        } else if kept_from > now.latest() {
+        } else if kept_from > now.latest() || now.is_unwitnessed {
             return Err(Problem::time_in_doubt());
         }
         let is_young_at = |time: UnixMs| made_at.saturating_add(self.reach_of_keys()) > time;
@@ -128,8 +128,10 @@ impl<P> Edit<'_, P> {
             return Ok(());
         }
         if is_young_at(now.floor()) {
-            // A key that was just made by the earlier time shows that the client's clock sides with that.
-            let is_fresh = made_at.abs_diff(now.earliest()) <= FRESH_FOR.min(self.reach_of_keys() / 10);
+            // A key that was just made by the time that was last proved shows that the client's clock sides with
+            // that. By a clock that is far behind, any old key looks so for a while.
+            let is_fresh =
+                !now.is_guess && made_at.abs_diff(now.wall) <= FRESH_FOR.min(self.reach_of_keys() / 10);
             return if is_fresh { Ok(()) } else { Err(Problem::time_in_doubt()) };
         }
         let message = "this idempotency key is older than the retention, so it may have been used already";

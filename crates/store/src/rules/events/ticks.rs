@@ -151,14 +151,14 @@ impl Edit<'_, part::Schedules> {
         self.put(&TICK_KEYS, &tick.name(), &TickKey(key));
     }
 
-    /// Fires timers and ticks as far as `budget` goes. Whichever kind has waited longer goes first.
-    pub fn fire_due(&mut self, now: UnixMs, budget: &mut usize) -> Result<()> {
-        if self.header.cold.schedule.next_due() == self.header.cold.schedule.next_timer {
-            self.timers().fire_timers(now, budget)?;
-            self.fire_ticks(now, budget)
-        } else {
-            self.fire_ticks(now, budget)
-        }
+    /// Fires timers and ticks as far as `budget` goes. Whichever kind has waited longer goes first. Returns when there is
+    /// more to fire.
+    pub fn fire_due(&mut self, now: UnixMs, budget: &mut usize) -> Result<Option<UnixMs>> {
+        let timers_go_first = self.header.cold.schedule.next_due() == self.header.cold.schedule.next_timer;
+        let waits_until = if timers_go_first { self.timers().fire_timers(now, budget)? } else { None };
+        self.fire_ticks(now, budget)?;
+        let schedule = &self.header.cold.schedule;
+        Ok(waits_until.or(schedule.next_timer).into_iter().chain(schedule.next_tick).min())
     }
 
     fn fire_ticks(&mut self, now: UnixMs, budget: &mut usize) -> Result<()> {

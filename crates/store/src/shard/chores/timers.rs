@@ -21,9 +21,8 @@ impl Shard {
         // Each has one turn, since a second batch would have to wait behind a marker.
         let mut unfinished = Vec::new();
         while let Some(space) = self.chores.timers.first_due(now) {
-            let fired = self.in_spare_time(context, &space, |edit, budget| {
-                edit.schedules().fire_due(now, budget).map(|()| edit.header.cold.schedule.next_due())
-            });
+            let fired =
+                self.in_spare_time(context, &space, |edit, budget| edit.schedules().fire_due(now, budget));
             let Some(fired) = fired else { break };
             let next = fired.unwrap_or(Some(now + RETRY_AFTER));
             self.chores.timers.set(&space, next.filter(|&next| next > now));

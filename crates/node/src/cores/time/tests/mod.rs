@@ -1,4 +1,5 @@
 mod fleet;
+mod minorities;
 mod random;
 
 use std::ops::Range;
@@ -484,7 +485,7 @@ fn a_clock_that_missed_a_suspend_is_doubted_from_the_first_news_whoever_is_down_
 }
 
 #[test]
-fn a_time_that_no_clock_shows_is_not_handed_round() {
+fn a_proved_time_stays_possible_although_no_clock_that_is_heard_shows_it() {
     let mut fleet = Fleet::running(5, 0);
     fleet.kill(2..5);
     for node in 0..2 {
@@ -492,8 +493,27 @@ fn a_time_that_no_clock_shows_is_not_handed_round() {
         fleet.pass(3_000);
     }
     fleet.pass(200_000);
-    assert_eq!(fleet.times(), [[-25, -25]; 2]);
-    assert!(fleet.nows().all(|now| now.doubt.is_wide()));
+    assert_eq!(fleet.times(), [[-25, 0]; 2]);
+    assert!(fleet.nows().all(|now| now.wall == fleet.time && now.is_unknown));
+    fleet.start(2..5);
+    fleet.set_hours_ahead(2..3, -25);
+    fleet.pass(5_000);
+    fleet.all_are_sure_of(-25);
+}
+
+#[test]
+fn a_step_forward_ends_the_even_run_of_a_nodes_time() {
+    let mut fleet = Fleet::running(3, 0);
+    fleet.kill(2..3);
+    fleet.machines[0].error = -380;
+    fleet.pass(10_000);
+    let slow = fleet.now(1).unwrap();
+    fleet.pass(10_000);
+    assert!(fleet.nows().all(|now| now.even_run.is_some_and(|run| run.since <= slow.wall && run.gain == 0)));
+    let slow = fleet.now(1).unwrap();
+    fleet.start(2..3);
+    fleet.pass(3_000);
+    assert!(fleet.nows().take(2).all(|now| now.even_run.is_some_and(|run| run.since > slow.wall)));
 }
 
 #[test]
@@ -573,7 +593,7 @@ fn no_timer_is_dated_by_a_clock_that_missed_a_suspend() {
 }
 
 impl Fleet {
-    fn cut_off(&mut self, node: usize, from: Range<usize>) {
+    pub(super) fn cut_off(&mut self, node: usize, from: Range<usize>) {
         self.cut.extend(from.flat_map(|other| [(node, other), (other, node)]));
     }
 
