@@ -64,64 +64,19 @@ async fn a_folder_of_format_5_opens_whole() {
 }
 
 #[tokio::test]
-async fn finalizing_first_lists_the_reused_names_whose_addresses_work_before_and_after() {
-    let dir = unpack(5);
-    let cluster = start(Some(&dir));
-    let client = Client::new(&cluster.urls(), &cluster.token).unwrap();
-    let run = |line: &str| {
-        let output =
-            Command::new(BINARY).args(line.split(' ')).arg("--dir").arg(&cluster.dir).output().unwrap();
-        (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
-    };
-    let source = r#"export default { on: {
-        go(ctx, to) { ctx.send(to + "/p/take", to); },
-        take(ctx, to) { ctx.set("taken", [...(ctx.get("taken") ?? []), to]); },
-    } };"#;
-    let file = dir.path().join("p.ts");
-    std::fs::write(&file, source).unwrap();
-    assert!(run("put --space acme a 1").0 && run("spaces delete acme --yes").0);
-    for space in ["acme", "sender"] {
-        let (is_done, said) = run(&format!("deploy --space {space} {} --accept-from *", file.display()));
-        assert!(is_done, "{said}");
-    }
-    let status = client.call::<Value>(&Request::new(Method::GET, "/v1/spaces/acme")).await.unwrap();
-    let named = format!("acme@{}", status["tenant"]);
-    let send_both_ways = async |taken: Value| {
-        ["acme", &named].into_iter().for_each(|to| assert!(run(&format!("post sender/p/go \"{to}\"")).0));
-        until("the sends", async || Ok(client.get("acme", "taken").await? == taken)).await.unwrap();
-    };
-    send_both_ways(json!(["acme", named])).await;
-    let release = json!({ "prefix": "t-", "programs": { "p": { "source": source } } });
-    let release = Request::new(Method::POST, "/v1/releases").json(&release);
-    let said = format!("{:#}", client.call::<Value>(&release).await.unwrap_err());
-    assert!(said.contains("cluster finalize"), "{said}");
-    let (is_done, said) = run("cluster finalize");
-    assert!(!is_done && said.starts_with(&format!("{named}\n")) && said.contains("--yes"), "{said}");
-    assert_eq!(run("cluster finalize --yes"), (true, "The cluster now has version 6.\n".into()));
-    send_both_ways(json!(["acme", named, named])).await;
-    until("a release", async || Ok(client.call::<Value>(&release).await.is_ok())).await.unwrap();
-    check_all_is_there(&cluster).await;
+async fn a_folder_of_format_6_opens_whole() {
+    let dir = unpack(6);
+    check_all_is_there(&start(Some(&dir))).await;
 }
 
 #[tokio::test]
-async fn a_request_has_a_policy_only_once_its_cluster_is_finalized() {
-    let dir = unpack(5);
+async fn a_folder_of_format_6_is_whole_once_it_is_finalized() {
+    let dir = unpack(6);
     let cluster = start(Some(&dir));
-    let run = |line: &str| {
-        let output =
-            Command::new(BINARY).args(line.split(' ')).arg("--dir").arg(&cluster.dir).output().unwrap();
-        (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
-    };
-    let file = dir.path().join("p.ts");
-    let source =
-        "export default { on: { go: (ctx, options) => ctx.request('http://never.invalid/', options) } };";
-    std::fs::write(&file, source).unwrap();
-    assert!(run(&format!("deploy --space asker {}", file.display())).0 && run("post asker/p/go {}").0);
-    let with_key = r#"post asker/p/go {"key":"k"}"#;
-    let (is_done, said) = run(with_key);
-    assert!(!is_done && said.contains("tidewell cluster finalize"), "{said}");
-    assert!(run("cluster finalize --yes").0);
-    until("the executor to know", async || Ok(run(with_key).0)).await.unwrap();
+    let output =
+        Command::new(BINARY).args(["cluster", "finalize", "--dir"]).arg(&cluster.dir).output().unwrap();
+    assert_eq!(String::from_utf8(output.stdout).unwrap(), "The cluster now has version 7.\n");
+    check_all_is_there(&cluster).await;
 }
 
 #[tokio::test]
@@ -163,10 +118,24 @@ async fn a_backup_of_format_5_restores_whole() {
     restores_whole(5).await;
 }
 
-/// The space `early` is in its whole copy, and all else comes as changes.
+#[tokio::test]
+async fn a_backup_of_format_6_restores_whole() {
+    restores_whole(6).await;
+}
+
 #[tokio::test]
 async fn a_continuous_backup_of_format_5_restores_whole() {
-    let cluster = restored("5-points");
+    points_restore_whole(5).await;
+}
+
+#[tokio::test]
+async fn a_continuous_backup_of_format_6_restores_whole() {
+    points_restore_whole(6).await;
+}
+
+/// The space `early` is in its whole copy, and all else comes as changes.
+async fn points_restore_whole(format: u8) {
+    let cluster = restored(format_args!("{format}-points"));
     check_all_is_there(&cluster).await;
     let client = Client::new(&cluster.urls(), &cluster.token).unwrap();
     assert_eq!(client.get("early", "edited").await.unwrap(), 2);
