@@ -24,7 +24,8 @@ use tidewell_node::cores::leaders::{self, Leaders};
 use tidewell_node::cores::store_host::{Config, StoreHost};
 use tidewell_replica::memory::{MemoryEngine, MemoryLog, MemorySnapshot};
 use tidewell_replica::{Engine, LogWrite};
-use tidewell_sandbox::SandboxRunner;
+
+use self::fused::Timeless;
 
 const GATEWAY: NodeId = NodeId(2);
 const SHARD: u64 = 1;
@@ -60,7 +61,7 @@ fn if_quick(is_quick: &Rc<Cell<bool>>) -> IfQuick {
 
 struct Store {
     host: StoreHost<MemoryEngine>,
-    lanes: Vec<Lane<SandboxRunner, MemorySnapshot>>,
+    lanes: Vec<Lane<Timeless, MemorySnapshot>>,
     log: MemoryLog,
     engine: MemoryEngine,
     now: Now,
@@ -86,7 +87,7 @@ impl Store {
         Self::with(PENDING_BYTES, |_| None)
     }
 
-    fn with(pending_bytes: usize, executor: impl Fn(LaneId) -> Option<Executor<SandboxRunner>>) -> Self {
+    fn with(pending_bytes: usize, executor: impl Fn(LaneId) -> Option<Executor<Timeless>>) -> Self {
         let is_engine_quick = Rc::new(Cell::new(true));
         let (log, engine, now) =
             (MemoryLog::default(), MemoryEngine::default(), Now { mono: 1, wall: 1, ..Now::default() });

@@ -4,6 +4,7 @@ mod pool;
 mod requests;
 mod scouts;
 mod slow_disk;
+mod timeless;
 
 use tidewell_model::event::Outcome;
 use tidewell_model::request::{InjectedFault, LoadFault};
@@ -13,6 +14,7 @@ use tidewell_replica::FULL_ENTRY_BYTES;
 use tidewell_sandbox::Sandbox;
 use tidewell_store::Action;
 
+pub use self::timeless::Timeless;
 use super::*;
 
 const SOURCE: &str = r#"
@@ -47,7 +49,8 @@ fn store_and_spaces<const N: usize>() -> (Store, [Name; N]) {
 fn store_and_spaces_with<const N: usize>(pending_bytes: usize) -> (Store, [Name; N]) {
     let sandbox = sandbox();
     let config = |lane: LaneId| tidewell_executor::Config::new(1, lane.index as u16);
-    let mut store = Store::with(pending_bytes, |lane| Some(Executor::new(config(lane), sandbox.runner())));
+    let mut store =
+        Store::with(pending_bytes, |lane| Some(Executor::new(config(lane), Timeless::of(&sandbox))));
     let names = (0..).map(|number| Name::new(&format!("s{number}")).unwrap());
     let mut names = names.filter(|name| LaneId::of(name.space_hash(), LANES).index == 0);
     let (spaces, deploy) = ([(); N].map(|()| names.next().unwrap()), deploy_of(&sandbox, SOURCE));
@@ -113,7 +116,7 @@ impl Store {
         }
     }
 
-    fn run_errands(&mut self, runner: &mut SandboxRunner) {
+    fn run_errands(&mut self, runner: &mut Timeless) {
         let if_quick = if_quick(&self.is_engine_quick);
         let done = Vec::from_iter(self.errands.drain(..).map(|it| it.run(runner, &if_quick)));
         self.round(0, done.into_iter().map(|it| LaneInput::Errand(it.into())));

@@ -54,7 +54,7 @@ fn a_result_that_was_away_during_a_deploy_is_followed_by_that_of_the_new_code() 
     assert!(!store.errands.is_empty(), "no run is away");
 
     store.send(&space, new);
-    let mut runner = sandbox.runner();
+    let mut runner = Timeless::of(&sandbox);
     for _ in 0..20 {
         store.serve(50);
         store.run_errands(&mut runner);

@@ -56,7 +56,7 @@ impl Burst {
 
     /// The results, in rising order.
     fn finish(&mut self) -> Vec<u64> {
-        let mut runner = self.sandbox.runner();
+        let mut runner = Timeless::of(&self.sandbox);
         for _ in 0..10 {
             self.store.run_errands(&mut runner);
             self.store.serve(100);
@@ -142,7 +142,7 @@ fn a_scout_leaves_a_listing_to_the_lane() {
 fn a_scout_leaves_rows_that_are_only_on_the_disk_to_the_readers() {
     let mut burst = Burst::of("");
     burst.store.is_engine_quick.set(false);
-    burst.store.run_errands(&mut burst.sandbox.runner());
+    burst.store.run_errands(&mut Timeless::of(&burst.sandbox));
     assert!(!burst.store.loads.is_empty());
     assert_eq!(burst.finish(), all(PAGES));
 }
