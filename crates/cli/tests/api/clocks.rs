@@ -253,6 +253,18 @@ async fn a_node_that_starts_days_ahead_refuses_no_good_token_for_good() {
 }
 
 #[test]
+fn a_node_that_has_heard_no_other_clock_gives_an_expired_admin_token_no_metrics() {
+    let space = Space::once_ready(LocalCluster::start(options("")).unwrap(), "s");
+    let expired = space.token(&["--admin", "--expires", "1s"]);
+    let mut cluster = space.into_cluster();
+    eventually("the expiry", || status_at(&cluster.nodes[0].url, &expired).filter(|&it| it == 401));
+    cluster.kill_all().unwrap();
+    let name = set_clock(&mut cluster, 0, "-1h");
+    cluster.restart(&name).unwrap();
+    assert_eq!(eventually(&name, || status_at(&cluster.nodes[0].url, &expired)), 503);
+}
+
+#[test]
 fn the_only_machine_judges_tokens_by_its_own_clock() {
     let space = Space::once_ready(LocalCluster::start(Options { stores: 1, ..options("") }).unwrap(), "s");
     let [short, long] = ["1h", "100h"].map(|life| space.token(&["--admin", "--expires", life]));

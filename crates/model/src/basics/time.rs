@@ -39,21 +39,26 @@ pub struct Now {
     pub returned_at: UnixMs,
     /// How much earlier and how much later it may be, if most clocks are wrong.
     pub rivals: (Millis, Millis),
-    /// `None` where there is no other machine, and so no other time.
-    pub even_run: Option<EvenRun>,
+    /// How far a clock that may be the right one is ahead of `wall`, if that is beyond [`Doubt::JITTER`].
+    pub lag: Millis,
+    pub shortfall: Shortfall,
 }
 
-/// The span for which a node's time has kept pace with its monotonic clock.
+/// What has been learnt of stamps since they were made: those up to `until` may be early `by` so much.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct EvenRun {
-    pub since: UnixMs,
-    /// The most that it has gained in that span, which is no more than [`Doubt::JITTER`].
-    pub gain: Millis,
+pub struct Shortfall {
+    pub until: UnixMs,
+    pub by: Millis,
 }
 
 impl Now {
     pub fn stamp(self) -> Option<UnixMs> {
         (!self.is_unknown).then_some(self.wall)
+    }
+
+    /// What is stored with a stamp. It is never wide.
+    pub fn doubt_of_stamp(self) -> Doubt {
+        Doubt { later: self.lag.min(Doubt::SLACK), ..Doubt::NONE }
     }
 
     pub fn earliest(self) -> UnixMs {

@@ -3,7 +3,7 @@
 use tidewell_model::backlog::PendingKind;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::storage::Table;
-use tidewell_model::time::{EvenRun, Moment};
+use tidewell_model::time::{Moment, Shortfall};
 use tidewell_model::{Doubt, Millis, Proven};
 
 use crate::old_doubts::retry_the_undecided_send;
@@ -175,20 +175,17 @@ fn a_cancel_goes_by_two_stamps_whatever_is_doubted_or_learnt_later() {
 }
 
 /// The timer's event is stamped by a clock that is `behind`, and the cancel by a right one, after `gap` of real time.
-fn is_cancelled_after(gap: Millis, behind: Millis, changes_leader: bool) -> bool {
-    let world = &mut World::new(Mode::Warm);
-    world.now.even_run = Some(EvenRun::default());
+fn is_cancelled_after(world: &mut World, gap: Millis, behind: Millis, is_known_at_once: bool) -> bool {
     world.install("a");
-    world.pass(1_000);
+    world.now.lag = if is_known_at_once { behind } else { 0 };
     world.emit("a", vec![send_later("1", 2_000, Some("k"))]);
     let accepted_at = world.now.mono;
     world.pass(100);
-    world.now.wall += behind;
-    match (changes_leader, behind) {
-        (true, _) => restart(world),
-        (false, ..=Doubt::JITTER) => world.now.even_run = Some(EvenRun { since: 0, gain: behind }),
-        (false, _) => world.now.even_run = Some(EvenRun { since: world.now.wall, gain: 0 }),
+    (world.now.wall, world.now.lag) = (world.now.wall + behind, 0);
+    if !is_known_at_once {
+        world.now.shortfall = Shortfall { until: world.now.wall, by: behind };
     }
+    restart(world);
     world.pass(accepted_at + gap - world.now.mono);
     world.emit("a", vec![cancel()]);
     world.pass(2_000);
@@ -196,18 +193,14 @@ fn is_cancelled_after(gap: Millis, behind: Millis, changes_leader: bool) -> bool
 }
 
 #[test]
-fn a_timely_cancel_wins_however_far_behind_the_timers_stamp_was() {
-    for behind in [0, 40, 380, 900] {
-        for changes_leader in [false, true] {
-            assert!(is_cancelled_after(1_980, behind, changes_leader), "{behind}, {changes_leader}");
-            assert!(!is_cancelled_after(3_020, behind, changes_leader), "{behind}, {changes_leader}");
+fn a_cancel_goes_by_the_real_delay_however_far_behind_the_timers_stamp_was() {
+    for (behind, is_known_at_once) in [(0, true), (380, true), (380, false), (900, false)] {
+        for (gap, is_timely) in [(1_980, true), (2_020, false)] {
+            in_every_mode(|world| {
+                assert_eq!(is_cancelled_after(world, gap, behind, is_known_at_once), is_timely, "{behind}");
+            });
         }
     }
-}
-
-#[test]
-fn a_timer_waits_for_no_late_cancel_while_one_clock_has_run_evenly() {
-    assert!(!is_cancelled_after(2_020, 0, false) && !is_cancelled_after(2_020, 40, false));
 }
 
 #[test]

@@ -15,6 +15,7 @@ use super::clocks::{Proof, Sightings};
 use super::holders::Holders;
 use super::neighbours::{Neighbours, SILENT_AFTER, Store};
 use super::note::Note;
+use super::offsets::Offsets;
 use super::rivals::Rivals;
 use super::verdict::{Reading, Verdict, agree, backs};
 
@@ -48,6 +49,7 @@ pub struct Comparison {
     holders: Holders,
     sightings: Sightings,
     rivals: Rivals,
+    offsets: Offsets,
     /// No clock counts that may have been read before this.
     since: Millis,
     /// Until when more machines are waited for. `None` once that has passed.
@@ -74,6 +76,7 @@ impl Comparison {
             holders: Holders::default(),
             sightings: Sightings::default(),
             rivals: Rivals::default(),
+            offsets: Offsets::default(),
             since: mono,
             waits_until: Some(mono + SILENCE),
             asks_at: 0,
@@ -216,9 +219,14 @@ impl Comparison {
             return;
         };
         if let Some(&Sighting { clock, .. }) = sightings.iter().find(|it| it.store == from)
-            && store.clock.replace(clock).is_some_and(|last| !last.may_agree_with(clock))
+            && let Some(last) = store.clock.replace(clock)
         {
-            return self.start_over(mono, clock.nearest_to(own));
+            if !last.may_agree_with(clock) {
+                return self.start_over(mono, clock.nearest_to(own));
+            }
+            // One that was ahead has only been set right.
+            let fall = last.earliest.min(self.verdict.likeliest) - clock.latest;
+            self.verdict.steps = self.verdict.steps.after(fall, mono);
         }
         for sighting in sightings.into_iter().filter(|it| it.after >= self.since) {
             if let Some(store) = self.neighbours.stores.get(&sighting.store)
@@ -266,7 +274,7 @@ impl Comparison {
         self.sightings.retain(|it| now <= it.after + life);
         if self.other_machines > 0 {
             self.judge(reading);
-            self.verdict.pace = self.verdict.pace.at(self.verdict.for_stamping(), now);
+            self.verdict.steps = self.verdict.steps.at(self.verdict.for_stamping(), now);
             self.note_outvoted_clocks(reading);
             if now >= self.asks_at || self.may_be_running_ahead() && now >= self.asked_at + TICK {
                 self.ask(Moment { line: reading.line, ms: now });
@@ -314,24 +322,36 @@ impl Comparison {
         self.sightings.all().chain((!self.local_stores.is_empty()).then_some(own)).collect()
     }
 
+    /// Those with a say.
+    fn machines(&self) -> usize {
+        self.other_machines + usize::from(!self.local_stores.is_empty())
+    }
+
+    fn prove(&self, clocks: &[Sighting]) -> Option<Proof> {
+        let wrong = (self.machines() - 1) / 2;
+        // Half of the clocks are enough, but the other half is waited for, in case that it differs.
+        let proof = if self.waits_until.is_none() {
+            let (by_half, is_tight) = (Proof::among(clocks, wrong), |it: &Proof| it.bounds.is_tight());
+            by_half.filter(is_tight).or_else(|| self.proof_without_the_gone(clocks)).or(by_half)
+        } else {
+            Proof::among(clocks, self.machines() / 2)
+        }?;
+        Some(self.agreed.map_or(proof, |agreed| proof.unless_refuted(clocks, wrong, agreed)))
+    }
+
     fn judge(&mut self, reading: Reading) {
         let Reading { mono, own, .. } = reading;
         self.waits_until = self.waits_until.filter(|&until| mono < until);
-        let (clocks, is_late) = (self.with_own(reading), self.waits_until.is_none());
-        let machines = self.other_machines + usize::from(!self.local_stores.is_empty());
-        // Half of the clocks are enough, but the other half is waited for, in case that it differs.
-        let by_half = || Proof::among(&clocks, (machines - 1) / 2);
-        let proof = if is_late {
-            let is_tight = |it: &Proof| it.bounds.is_tight();
-            by_half().filter(is_tight).or_else(|| self.proof_without_the_gone(&clocks)).or_else(by_half)
-        } else {
-            Proof::among(&clocks, machines / 2)
-        };
-        let proof = proof.map(|it| {
-            self.agreed.map_or(it, |agreed| it.unless_refuted(&clocks, (machines - 1) / 2, agreed))
-        });
+        let (shown, is_late) = (self.with_own(reading), self.waits_until.is_none());
+        let machines = self.machines();
+        let is_narrow = |proof: &Proof| proof.bounds.width() <= Doubt::LEEWAY;
+        let as_shown = self.prove(&shown);
+        let with_offsets = as_shown.filter(is_narrow).is_none().then(|| self.offsets.take_from(&shown));
+        let corrected = with_offsets.flatten().and_then(|it| Some((self.prove(&it).filter(is_narrow)?, it)));
+        let (proof, clocks) = corrected.as_ref().map_or((as_shown, &shown), |(proof, it)| (Some(*proof), it));
+        let by_half = || Proof::among(clocks, (machines - 1) / 2);
         self.lacks_answers = !proof.is_some_and(|it| it.bounds.is_tight());
-        let is_unopposed = |origin| clocks.iter().all(|it| it.clock.may_agree_with(Bounds::at(origin)));
+        let is_unopposed = |origin| shown.iter().all(|it| it.clock.may_agree_with(Bounds::at(origin)));
         if self.lacks_answers && self.verdict.is_sure() && self.proved_at.is_some_and(|at| mono <= at + GRACE)
         {
             return;
@@ -348,15 +368,19 @@ impl Comparison {
                 verdict.setback.on_known(likeliest, mono);
                 self.rivals.on_known(likeliest, mono);
             }
+            if as_shown.is_some_and(|it| is_narrow(&it)) {
+                self.offsets = Offsets::of(&shown, likeliest);
+            }
             self.proved_at = Some(mono);
             *verdict = Verdict { likeliest, bounds, proven: Proven::Both, ..*verdict };
         } else {
             // A slow answer is no sign of another time.
             let nearest = clocks.iter().map(|it| Bounds::at(it.clock.nearest_to(own)));
             let heard = nearest.fold(Bounds::at(own), Bounds::join);
-            let shown = if is_late && hears_another { heard.nearest_to(guess) } else { guess };
+            let nearest = if is_late && hears_another { heard.nearest_to(guess) } else { guess };
             // A proved time has come. It may be later by now, if the monotonic clock has stood still.
-            let likeliest = self.agreed.filter(|&it| shown <= it + Doubt::LEEWAY as Origin).unwrap_or(shown);
+            let likeliest =
+                self.agreed.filter(|&it| nearest <= it + Doubt::LEEWAY as Origin).unwrap_or(nearest);
             // Meanwhile the guess is no time that half of the clocks rule out.
             let half = by_half().filter(|_| hears_another);
             let likeliest = half.map_or(likeliest, |it| it.bounds.nearest_to(likeliest));
@@ -379,13 +403,17 @@ impl Comparison {
         let was_proved = self.agreed.is_some_and(|it| backs(Bounds::at(it), verdict.likeliest));
         verdict.is_guess = self.agreed.is_none();
         let too_few = if was_proved { (machines / 2).min(MOST_REFEREES) } else { machines / 2 };
-        verdict.is_backed = proof.is_some_and(|it| it.bounds.width() <= Doubt::LEEWAY)
+        verdict.is_backed = proof.is_some_and(|it| is_narrow(&it))
             || backers > too_few.max(clocks.len() / 2)
             || is_still_backed && backers == clocks.len();
-        let is_outvoted = |clock: Bounds| proof.is_some_and(|it| clock.latest < it.bounds.earliest);
-        let rivals = clocks.iter().filter(|it| backs(it.clock, verdict.likeliest) && !is_outvoted(it.clock));
-        verdict.lead =
-            rivals.map(|it| (verdict.likeliest - it.clock.latest).max(0) as Millis).max().unwrap_or(0);
+        let is_outvoted = |clock: Bounds| {
+            proof.is_some_and(|it| clock.latest < it.bounds.earliest || clock.earliest > it.bounds.latest)
+        };
+        let likeliest = verdict.likeliest;
+        let rivals = clocks.iter().filter(|it| backs(it.clock, likeliest) && !is_outvoted(it.clock));
+        let span = rivals
+            .fold(Bounds::at(likeliest), |span, it| span.join(Bounds::at(it.clock.nearest_to(likeliest))));
+        (verdict.lead, verdict.trail) = (likeliest.abs_diff(span.earliest), likeliest.abs_diff(span.latest));
         verdict.unchecked_from = proof.map_or(0, |proof| proof.after);
         verdict.is_large = machines > MACHINES_THAT_A_COMMIT_COVERS;
         verdict.hears_few = proof.is_none() && (is_late || verdict.hears_few);

@@ -11,9 +11,10 @@ mod comparison;
 mod holders;
 mod neighbours;
 mod note;
-mod pace;
+mod offsets;
 mod rivals;
 mod setback;
+mod steps;
 #[cfg(test)]
 mod tests;
 mod verdict;

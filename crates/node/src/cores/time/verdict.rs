@@ -4,8 +4,8 @@ use tidewell_model::time::{Bounds, Moment, Origin};
 use tidewell_model::{Doubt, Millis, Now, Proven};
 use tidewell_replica::Clocks;
 
-use super::pace::Pace;
 use super::setback::Setback;
+use super::steps::Steps;
 
 pub fn agree(one: Origin, other: Origin) -> bool {
     one.abs_diff(other) <= Doubt::TOLERANCE
@@ -32,6 +32,8 @@ pub struct Verdict {
     pub(super) likeliest: Origin,
     /// How far that is surely ahead of another time that a witness may go by.
     pub(super) lead: Millis,
+    /// How far it is surely behind one.
+    pub(super) trail: Millis,
     pub(super) bounds: Bounds,
     pub(super) proven: Proven,
     pub(super) is_unanimous: bool,
@@ -50,7 +52,7 @@ pub struct Verdict {
     /// When it is outdated, if nothing has replaced it.
     pub(super) lapses_at: Millis,
     pub(super) setback: Setback,
-    pub(super) pace: Pace,
+    pub(super) steps: Steps,
     /// See [`Now::rivals`].
     pub(super) rivals: Option<Bounds>,
 }
@@ -61,6 +63,7 @@ impl Verdict {
             own,
             likeliest: own,
             lead: 0,
+            trail: 0,
             bounds: Bounds::at(own),
             proven: Proven::Neither,
             is_unanimous: true,
@@ -72,7 +75,7 @@ impl Verdict {
             is_guess: true,
             lapses_at: 0,
             setback: Setback::default(),
-            pace: Pace::new(own),
+            steps: Steps::new(own),
             rivals: None,
         }
     }
@@ -145,7 +148,11 @@ impl Reading {
                 .map_or((0, 0), |it| (excess(origin - it.earliest), excess(it.latest - origin))),
             set_back: verdict.setback.at(origin, mono),
             returned_at: verdict.setback.returned_at,
-            even_run: Some(verdict.pace.even_run(origin, mono)),
+            lag: Millis::try_from(verdict.likeliest + verdict.trail as Origin - origin)
+                .ok()
+                .filter(|&lag| lag > Doubt::JITTER)
+                .unwrap_or(0),
+            shortfall: verdict.steps.at(origin, mono).shortfall,
         }
     }
 

@@ -1,20 +1,20 @@
 //! A cancel counts if its event precedes the timer's marker, and its stamp is not after the timer's date.
 //!
-//! Each stamp may be a second off, but the time between two is right if one leader's clock has run evenly from one to the
-//! other. Otherwise a timer with a key waits for that second, and can be cancelled meanwhile, so a timely cancel never loses.
+//! If any clock has suggested that the timer's stamp was too early, the timer waits for that much longer, and can be cancelled
+//! meanwhile. So a timely cancel wins beside a slow clock, and a late one loses while all clocks agree.
 //!
 //! A stamp may stand for a span: if only two clocks have witnessed it where two may be wrong, if most clocks had gone back
 //! and may have returned, or if a release up to 0.5.0 made it while clocks disagreed. A cancel that this leaves open is
 //! never guessed. Its timer is listed as a failure when it falls due.
 
 use tidewell_model::event::Event;
-use tidewell_model::time::EvenRun;
+use tidewell_model::time::Shortfall;
 use tidewell_model::{Doubt, Millis, Now, Proven, Text, UnixMs};
 
 use crate::format::rows::{Deadline, NamedTimer, Stamp, TIMER_KEYS, Timer, TimerKey, timer_name};
 use crate::part;
 use crate::problem::{Result, absent_if_malformed};
-use crate::rules::{Edit, Setting};
+use crate::rules::Edit;
 
 impl Stamp {
     /// For the start of a timer. Clocks that have gone back may return before the cancel comes.
@@ -61,9 +61,9 @@ impl Stamp {
 impl Edit<'_, part::Timers> {
     /// By how much a delay that began at that stamp may seem longer than it was.
     fn gain_since(&self, start: Stamp) -> Millis {
-        let Setting { now, led_for, .. } = *self.setting;
-        let is_even = |run: EvenRun| start.at >= run.since.max(now.wall.saturating_sub(led_for));
-        now.even_run.map_or(0, |run| if is_even(run) { run.gain } else { Doubt::TOLERANCE })
+        let Shortfall { until, by } = self.setting.now.shortfall;
+        let lag = if start.doubt.is_wide() { 0 } else { start.doubt.later };
+        lag + if start.at <= until { by } else { 0 }
     }
 
     /// For a timer whose date has come: until when a cancel may still be in time, if that is after `now`.

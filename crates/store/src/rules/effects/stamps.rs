@@ -1,5 +1,5 @@
 //! An event's stamp is the time of its acceptance. Other machines witness it before it is stored, and it is final.
-//! While the time is unknown, no event is accepted.
+//! If two clocks differ a little and neither is outvoted, it is the slower one's, and says by how much. While the time is unknown, no event is accepted.
 
 use tidewell_model::event::Event;
 use tidewell_model::program::Code;
@@ -13,7 +13,12 @@ use crate::rules::Edit;
 
 impl Stamp {
     pub(in crate::rules) fn at(now: Now) -> Self {
-        Self { at: now.wall, doubt: Doubt::NONE, moment: now.unchecked_moment(), follows_setback: false }
+        Self {
+            at: now.wall,
+            doubt: now.doubt_of_stamp(),
+            moment: now.unchecked_moment(),
+            follows_setback: false,
+        }
     }
 }
 

@@ -94,7 +94,7 @@ impl<P> Edit<'_, P> {
             source,
             key: None,
             accepted_at: self.setting.now.wall,
-            doubt: Doubt::NONE,
+            doubt: self.setting.now.doubt_of_stamp(),
             moment: self.setting.now.unchecked_moment(),
             attempt: 1,
             hops: Hops::NONE,

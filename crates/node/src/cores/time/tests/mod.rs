@@ -5,6 +5,7 @@ mod random;
 use std::ops::Range;
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use tidewell_model::time::Shortfall;
 use tidewell_model::{Doubt, Proven};
 
 use self::fleet::{Fleet, HOUR, STEP};
@@ -295,6 +296,23 @@ fn beside_a_dead_machine_two_clocks_have_a_time_only_while_they_would_witness_ea
 }
 
 #[test]
+fn a_clock_that_was_outvoted_and_has_not_moved_since_keeps_the_time_beside_a_dead_machine() {
+    for (size, error) in [(3, -450), (3, 450), (3, -HOUR), (3, HOUR), (5, 25 * HOUR)] {
+        let mut fleet = Fleet::running(size, 0);
+        fleet.machines[0].error = error;
+        fleet.pass_safely(10_000);
+        fleet.kill(size.div_ceil(2)..size);
+        fleet.pass_checking(60_000, |fleet, node| {
+            let stamp = fleet.now(node).unwrap().stamp();
+            assert!(stamp.is_some_and(|it| it.abs_diff(fleet.time) <= STEP), "{size}, {error}, {node}");
+        });
+        fleet.suspend(2 * HOUR, &[1]);
+        fleet.pass(5_000);
+        assert!(fleet.nows().all(|now| now.is_unknown), "{size}, {error}");
+    }
+}
+
+#[test]
 fn slow_answers_take_no_time_from_a_right_clock_even_beside_a_wrong_one() {
     for (size, delay) in [(3, 900), (3, 2_000), (5, 2_000)] {
         let mut fleet = Fleet::running(size, 0);
@@ -502,18 +520,34 @@ fn a_proved_time_stays_possible_although_no_clock_that_is_heard_shows_it() {
 }
 
 #[test]
-fn a_step_forward_ends_the_even_run_of_a_nodes_time() {
+fn a_stamp_by_the_slower_of_two_clocks_says_how_early_it_may_be() {
     let mut fleet = Fleet::running(3, 0);
     fleet.kill(2..3);
+    fleet.pass(10_000);
+    assert!(fleet.nows().all(|now| now.lag == 0 && now.shortfall.by == 0));
     fleet.machines[0].error = -380;
     fleet.pass(10_000);
-    let slow = fleet.now(1).unwrap();
-    fleet.pass(10_000);
-    assert!(fleet.nows().all(|now| now.even_run.is_some_and(|run| run.since <= slow.wall && run.gain == 0)));
-    let slow = fleet.now(1).unwrap();
+    assert!(fleet.nows().all(|now| now.wall + 300 < fleet.time && now.wall + now.lag == fleet.time));
     fleet.start(2..3);
-    fleet.pass(3_000);
-    assert!(fleet.nows().take(2).all(|now| now.even_run.is_some_and(|run| run.since > slow.wall)));
+    fleet.pass(5_000);
+    assert!(fleet.nows().all(|now| now.lag == 0));
+}
+
+#[test]
+fn all_learn_that_stamps_were_early_after_one_clock_has_missed_a_short_suspend() {
+    for span in [100, 500, 900] {
+        let mut fleet = Fleet::running(3, 0);
+        fleet.machines[0].error = -span;
+        fleet.run_fast(1, span as u64);
+        fleet.run_fast(2, span as u64);
+        (fleet.machines[1].error, fleet.machines[2].error, fleet.time) = (0, 0, fleet.time + span as u64);
+        let stamp = fleet.now(0).unwrap().stamp().unwrap();
+        assert_eq!(stamp + span as u64, fleet.time);
+        fleet.pass(3_000);
+        for Shortfall { until, by } in fleet.nows().map(|now| now.shortfall) {
+            assert!(stamp <= until && by >= span as u64, "{span}: {by}");
+        }
+    }
 }
 
 #[test]
