@@ -13,7 +13,7 @@ use tidewell_model::cluster::{NodeInfo, Role};
 use tidewell_model::{BootId, Message, limits, wire};
 use tidewell_net::{Handler, Transport};
 use tidewell_replica::WriteError;
-use tidewell_replica::disk::{DataFolder, Disk, DiskLog, OpenError, is_lack_of_room};
+use tidewell_replica::disk::{DataFolder, Disk, DiskLog, OpenError, is_lack_of_room, room_lacking_to_start};
 use tidewell_sandbox::Sandbox;
 use tokio::net::TcpSocket;
 use tokio::runtime::{Handle, Runtime};
@@ -88,8 +88,11 @@ pub(crate) fn run_with(options: Options, secrets: Secrets, fakes: Option<Fakes>)
             tracing::error!(%error, "starting again, to set the data aside and get it from the other copies");
             start_again(error, false)
         }
-        Err(error) if data.is_some() && is_lack_of_room(&format!("{error:#}")) => {
-            tracing::error!("{error:#}; starting again, until the disk has room");
+        Err(error) if let Some(data) = data.as_deref().filter(|_| is_lack_of_room(&format!("{error:#}"))) => {
+            let mib = room_lacking_to_start(data).div_ceil(1 << 20).max(1);
+            tracing::error!(
+                "{error:#}; starting again, until the disk has room: it needs up to {mib} MiB more"
+            );
             start_again(error, true)
         }
         result => result,

@@ -273,6 +273,10 @@ impl EngineQueue {
         self.writes += 1;
     }
 
+    pub fn is_flushing(&self) -> bool {
+        self.flushes_done < self.flushes_begun
+    }
+
     pub fn is_flushed(&self, flush: u64) -> bool {
         flush <= self.flushes_done
     }

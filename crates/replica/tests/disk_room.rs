@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidewell_model::storage::Table;
 use tidewell_replica::disk::{Copies, DataFolder, Disk, Scrubber, Wipe, Wiper};
-use tidewell_replica::{Engine, EngineWrite, Entry, GroupStatus, LogBatch, LogWrite, Others, Role};
+use tidewell_replica::{Engine, EngineWrite, Entry, GroupStatus, Log, LogBatch, LogWrite, Others, Role};
 
 const MIB: u64 = 1 << 20;
 const LOG_MIB: u64 = 34;
@@ -134,4 +134,24 @@ fn a_long_log_is_not_copied_to_make_room_even_if_most_of_its_entries_are_tiny() 
     // That waits for the purge.
     drop(log);
     assert_eq!(files(folder.path().join("log"), "raftlog"), before);
+}
+
+#[test]
+fn a_log_that_is_too_long_to_copy_still_gives_back_the_files_that_hold_only_cut_entries() {
+    let folder = tempfile::tempdir().unwrap();
+    let open = || Disk::open(&Arc::new(DataFolder::lock(folder.path(), "store-1").unwrap()), 0).unwrap().log;
+    let log = open();
+    let write = |group, write| log.write(&[LogBatch { token: 0, writes: vec![(group, write)] }]).unwrap();
+    [1, 2].into_iter().for_each(|group| write(group, LogWrite::State(format!("of {group}").into())));
+    for index in 1..=60 {
+        write(1, LogWrite::Append(vec![Entry { index, term: 1, data: vec![7; MIB as usize].into() }]));
+    }
+    write(1, LogWrite::CutBefore(40));
+    let (before, groups) = (files(folder.path().join("log"), "raftlog"), log.groups().unwrap());
+    log.shrink();
+    // That waits for the purge.
+    drop(log);
+    let log = open();
+    assert!(files(folder.path().join("log"), "raftlog").iter().eq(before.iter().skip(1)));
+    assert_eq!((log.groups().unwrap(), log.entries(1, 40, 61, usize::MAX).unwrap().len()), (groups, 21));
 }

@@ -9,6 +9,7 @@ use tidewell_model::trace::{Detail, Notes};
 use tidewell_model::wire::LaneId;
 use tidewell_model::{Message, Millis, Name, NodeId, Now, ShardId, limits};
 
+use crate::admission::Ration;
 use crate::rules::MAX_WRITTEN_BYTES;
 use crate::{Admission, Executors, HttpOrder, Keyring};
 
@@ -71,6 +72,13 @@ pub struct Context<'a> {
     pub route: &'a Route,
     pub layers: Layers,
     pub out: &'a mut Output,
+}
+
+impl Context<'_> {
+    /// What the disks of the shard's copies can take now.
+    pub(crate) fn ration(&self) -> Ration {
+        self.admission.rations.of(&self.route.replicas, self.now.mono)
+    }
 }
 
 /// Writes commit in numbered layers. By default, each has committed by the next request.

@@ -124,6 +124,27 @@ pub enum Message {
         hash: SpaceHash,
         prefix: crate::Text,
     },
+    /// From version 7. From a store to all copies of its shards, again and again while it has little free disk.
+    Room(Room),
+}
+
+/// What a store's disk can take until it next says so.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Room {
+    /// The free bytes that writes may use up.
+    pub spare: u64,
+    /// How many stores share them.
+    pub leaders: u32,
+    /// Accepted events may still add to their spaces.
+    pub may_grow: bool,
+    /// Its spaces take effects, although it may be nearly full.
+    pub takes_arrivals: bool,
+}
+
+impl Room {
+    pub const EVERY: Millis = 200;
+    /// For a nearly full store before version 7, which gives no figures. Each leader then writes up to 13 MiB a second.
+    pub const GUESSED: Self = Self { spare: 192 << 20, leaders: 12, may_grow: true, takes_arrivals: false };
 }
 
 /// For which of a name's tenants a call is made. Any other refuses it.

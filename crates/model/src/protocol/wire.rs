@@ -88,6 +88,7 @@ impl Label {
             }
             Message::NearlyFull
             | Message::ShortOfRoom
+            | Message::Room(_)
             | Message::Changes { .. }
             | Message::Succession(_)
             | Message::Reread(_)

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_model::message::CallId;
+use tidewell_model::message::{CallId, Room};
 use tidewell_model::routing::Route;
 use tidewell_model::storage::{HashRange, ReadError};
 use tidewell_model::succession::WorkingSet;
@@ -44,6 +44,7 @@ impl<S> News<S> {
             | Item::Split(..)
             | Item::Congested(..)
             | Item::NearlyFull(_)
+            | Item::Room(..)
             | Item::Http(_) => true,
         })
     }
@@ -73,6 +74,8 @@ pub enum Item {
     Congested(Session, bool),
     /// That store's disk is nearly full.
     NearlyFull(NodeId),
+    /// What that store's disk can take.
+    Room(NodeId, Room),
     /// What one space may store from now on.
     SpaceBytes(u64),
     Applied {

@@ -165,6 +165,7 @@ impl<S: View> Leaders<S> {
 
     pub(super) fn on_absent(&mut self, node: NodeId) {
         self.around.executors.on_absent(node);
+        self.around.admission.rations.forget(node);
     }
 
     pub(super) fn on_news(&mut self, News { applied, items }: News<S>) {
@@ -229,6 +230,10 @@ impl<S: View> Leaders<S> {
                     self.nearly_full_at.insert(store, now);
                     let concerned = self.led.values_mut().filter(|led| led.route.replicas.contains(&store));
                     concerned.for_each(|led| led.rules.on_nearly_full_disk(now));
+                }
+                Item::Room(store, room) => {
+                    let (me, now) = ((self.config.node, self.config.lane), self.around.now.mono);
+                    self.around.admission.rations.renew(store, room, me, now);
                 }
                 Item::Applied { session, layer, .. } => {
                     self.of(session).into_iter().for_each(|led| led.on_applied(layer));

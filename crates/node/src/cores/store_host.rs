@@ -13,12 +13,13 @@ use tidewell_model::change_feed::Terms;
 use tidewell_model::cluster::{CONTROL_GROUP, ClusterMessage, MapChange};
 use tidewell_model::era::Era;
 use tidewell_model::following::{BackupNotice, ShardLog};
-use tidewell_model::message::{CallId, ReadJob};
+use tidewell_model::message::{CallId, ReadJob, Room};
 use tidewell_model::request::{Refusal, Request};
 use tidewell_model::routing::Route;
 use tidewell_model::storage::ReadError;
 use tidewell_model::succession::SuccessionMessage;
 use tidewell_model::time::TICK;
+use tidewell_model::version::{FIRST, SEVENTH, Version};
 use tidewell_model::wire::LaneId;
 use tidewell_model::{BootId, Leadership, Message, Millis, NodeId, ShardId, SpaceHash, mark};
 use tidewell_replica::{AppliedLog, Engine, Event, GroupStatus, Log, Reluctance, Replicas, Role, WriteError};
@@ -105,6 +106,7 @@ pub struct StoreHost<E: Engine> {
     disk_bytes: u64,
     /// By the map.
     smallest_disk: Option<u64>,
+    version: Version,
     reads: Vec<ReadJob>,
     /// When the latest backup was cut, which may be before the start of the process.
     backed_up_at: Option<i64>,
@@ -145,6 +147,7 @@ impl<E: Engine> StoreHost<E> {
             room: None,
             disk_bytes: 0,
             smallest_disk: None,
+            version: FIRST,
             reads: Vec::new(),
             backed_up_at: None,
             work: Work::default(),
@@ -174,6 +177,7 @@ impl<E: Engine> StoreHost<E> {
 
     pub fn on_map(&mut self, change: &MapChange) {
         self.smallest_disk = change.smallest_disk.or(self.smallest_disk);
+        self.version = change.cluster_version.unwrap_or(self.version);
         change.settings.iter().for_each(|settings| self.change_logs.on_map(Terms::of(settings)));
         self.steering.on_map(&mut self.replicas, change);
     }
@@ -226,7 +230,13 @@ impl<E: Engine> StoreHost<E> {
             // Until the map has come, this node may be the double of a running one.
             Message::Replica(_) if !self.steering.has_map() => {}
             Message::Replica(bytes) => self.replicas.receive(from, bytes),
-            Message::NearlyFull => tell_all(&mut self.news, || Item::NearlyFull(from)),
+            Message::NearlyFull => {
+                tell_all(&mut self.news, || Item::NearlyFull(from));
+                if self.version < SEVENTH && from != self.node {
+                    tell_all(&mut self.news, || Item::Room(from, Room::GUESSED));
+                }
+            }
+            Message::Room(room) => tell_all(&mut self.news, || Item::Room(from, room)),
             Message::ShortOfRoom => self.change_logs.on_short_of_room(from, now),
             Message::Changes { id, ask } => match self.replicas.leader_of(ask.track.hash()) {
                 Some(mut leader) => {
@@ -258,8 +268,7 @@ impl<E: Engine> StoreHost<E> {
         if room != Some(0) && !is_short {
             return;
         }
-        let shards = self.replicas.status().into_iter().filter(|group| group.group != CONTROL_GROUP);
-        let routes = Vec::from_iter(shards.filter_map(|group| group.route));
+        let routes = self.routes_of_copies();
         if room == Some(0) {
             // Any of them may lead next.
             let copies = routes.iter().flat_map(|route| route.replicas.iter().copied());
@@ -270,6 +279,25 @@ impl<E: Engine> StoreHost<E> {
             let leaders = BTreeSet::from_iter(routes.iter().filter_map(|route| route.leader));
             self.work.messages.extend(leaders.into_iter().map(|leader| (leader, Message::ShortOfRoom)));
         }
+    }
+
+    /// Shares what a disk with little free can take among the stores that may lead its shards.
+    pub fn offer_room(&mut self, room: Room) {
+        let routes = self.routes_of_copies();
+        let leaders = BTreeSet::from_iter(routes.iter().filter_map(|route| route.leader));
+        let room = Room { leaders: leaders.len() as u32, ..room };
+        tell_all(&mut self.news, || Item::Room(self.node, room));
+        if self.version >= SEVENTH {
+            let others = routes.iter().flat_map(|route| &route.replicas).filter(|&&it| it != self.node);
+            self.work
+                .messages
+                .extend(BTreeSet::from_iter(others).into_iter().map(|&to| (to, Message::Room(room))));
+        }
+    }
+
+    fn routes_of_copies(&self) -> Vec<Route> {
+        let shards = self.replicas.status().into_iter().filter(|group| group.group != CONTROL_GROUP);
+        shards.filter_map(|group| group.route).collect()
     }
 
     pub fn on_report(&mut self, report: Report) {

@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewell_model::Millis;
+use tidewell_model::message::Room;
 use tidewell_model::time::TICK;
 use tidewell_replica::disk::{
     BadFiles, CompactionGauge, Disk, DiskEngine, DiskLog, Rechecker, Scrubber, Voucher, Wiper,
@@ -43,7 +44,7 @@ use crate::test_engine::Fakes;
 use crate::time_slice;
 use crate::usage::thread_cpu_time;
 
-const READINGS_INTERVAL: Millis = 200;
+const READINGS_INTERVAL: Millis = Room::EVERY;
 
 pub(crate) fn start(
     switchboard: &Arc<Switchboard>,
@@ -219,7 +220,7 @@ impl Driver {
                     .replicas()
                     .set_stalled(awaits_reads || self.switchboard.parts().duty.lanes.is_stuck());
                 self.host.replicas().engine_mut().retire_buffers()?;
-                if self.measure_room() == Some(0) {
+                if self.measure_room() == Some(0) || self.reserve.offer().is_some() {
                     patience = Duration::ZERO;
                 }
                 let readings = self.readings();
@@ -235,6 +236,7 @@ impl Driver {
         let has_asked_for_flush = self.reserve.awaits_flush();
         let room = self.reserve.room(self.host.replicas().engine_mut());
         self.host.set_room(room);
+        self.reserve.offer().into_iter().for_each(|offer| self.host.offer_room(offer));
         if let Ok(bytes) = self.space_limit.measure_disk()
             && let bytes = self.space_limit.by(self.host.note_disk_bytes(bytes))
             && self.space_bytes.replace(bytes) != Some(bytes)
@@ -245,7 +247,10 @@ impl Driver {
         if self.reserve.awaits_flush() && !has_asked_for_flush {
             self.host.replicas().want_engine_flush();
         }
-        if self.reserve.is_relief_due(self.clock.elapsed()) {
+        if self.reserve.is_relief_due(self.host.replicas().engine_mut(), self.clock.elapsed()) {
+            if self.reserve.cannot_flush() {
+                self.host.replicas().cut_all_flushed();
+            }
             // Logs are cut, and deleted rows compacted, only after flushes, which refused writes do not bring.
             self.host.replicas().want_engine_flush();
             self.log.shrink();

@@ -4,9 +4,12 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use tidewell_model::message::Room;
 use tidewell_replica::disk::DiskEngine;
 
 const MOST_BY_DEFAULT: u64 = 4 << 30;
+/// With more to spare, no leader could write it all between two measurements.
+const AMPLE_SPARE: u64 = 2 << 30;
 const FIRST_RELIEF_WAIT: Duration = Duration::from_millis(250);
 const LONGEST_RELIEF_WAIT: Duration = Duration::from_secs(30);
 
@@ -33,9 +36,12 @@ pub struct Reserve {
     bytes: Option<ByteSize>,
     is_touched: bool,
     room_to_fetch: u64,
+    offer: Option<Room>,
+    /// The buffered rows may not fit on the disk.
+    cannot_flush: bool,
     /// The disk is short only of what the write buffers claim.
     awaits_flush: bool,
-    /// While the disk is nearly full: when the store next frees what it can, and how long it waits after that.
+    /// While the disk is nearly full: when the store last freed what it could, and how long it waits after that.
     relief: Option<(Duration, Duration)>,
 }
 
@@ -46,6 +52,8 @@ impl Reserve {
             bytes,
             is_touched: false,
             room_to_fetch: u64::MAX,
+            offer: None,
+            cannot_flush: false,
             awaits_flush: false,
             relief: None,
         }
@@ -95,15 +103,36 @@ impl Reserve {
             _ => {}
         }
         self.awaits_flush = self.is_touched && free.saturating_sub(for_compactions) > reserve;
+        self.cannot_flush = free < buffered;
+        engine.set_short_of_room(self.is_touched);
+        // Each kind of work stops a quarter of the reserve above the next, which can then still free room.
+        let quarter = self.least_on(volume) / 2;
+        let (spare, may_grow) = (unclaimed.saturating_sub(quarter), unclaimed > 3 * quarter);
+        let offer = Room { spare, leaders: 1, may_grow, takes_arrivals: unclaimed > reserve / 2 };
+        self.offer = (self.is_touched || spare < AMPLE_SPARE).then_some(offer);
         Some(unclaimed.saturating_sub(reserve))
     }
 
-    /// Whether the store should now free what it can. That is ever rarer while the disk stays nearly full.
-    pub fn is_relief_due(&mut self, now: Duration) -> bool {
-        let (at, wait) = self.relief.unwrap_or((now, FIRST_RELIEF_WAIT));
-        let next = if now >= at { (now + wait, LONGEST_RELIEF_WAIT.min(2 * wait)) } else { (at, wait) };
+    /// What leaders may write, as last measured. `None` if they need not mind.
+    pub fn offer(&self) -> Option<Room> {
+        self.offer
+    }
+
+    pub fn cannot_flush(&self) -> bool {
+        self.cannot_flush
+    }
+
+    /// Whether the store should now free what it can. That is ever rarer while the disk stays nearly full, unless there
+    /// are rows to flush and compactions are ready for them.
+    pub fn is_relief_due(&mut self, engine: &DiskEngine, now: Duration) -> bool {
+        let (at, wait) = self.relief.unwrap_or_default();
+        let is_ready = engine.buffered_bytes() > 0 && !engine.has_new_files();
+        let wait = if is_ready { wait.min(FIRST_RELIEF_WAIT) } else { wait };
+        let is_due = now >= at + wait;
+        let next =
+            if is_due { (now, (2 * wait).clamp(FIRST_RELIEF_WAIT, LONGEST_RELIEF_WAIT)) } else { (at, wait) };
         self.relief = self.is_touched.then_some(next);
-        self.is_touched && now >= at
+        self.is_touched && is_due
     }
 
     /// The bytes that copies may take to catch up, as last measured.

@@ -152,6 +152,16 @@ impl DiskEngine {
         self.rocks.note_free_disk(bytes);
     }
 
+    /// Whether rows that have been flushed wait for their first compaction.
+    pub fn has_new_files(&self) -> bool {
+        self.rocks.has_new_files()
+    }
+
+    /// While it is, compactions free all that they can.
+    pub fn set_short_of_room(&self, is_short: bool) {
+        self.rocks.set_short_of_room(is_short);
+    }
+
     fn newest(&self) -> &Arc<Buffer> {
         &self.buffers[0].0
     }

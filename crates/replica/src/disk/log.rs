@@ -39,6 +39,8 @@ const FILE_BYTES: u64 = 32 << 20;
 const PURGE_BYTES: u64 = 512 << 20;
 /// No file waits to be used again beyond this. raft-engine only counts files, and a large batch makes a longer one.
 const KEPT_BYTES: u64 = 768 << 20;
+/// A log that takes no more is not copied to make room.
+const SHRUNK_BYTES: u64 = 4 << 20;
 const STATE_KEY: &[u8] = b"s";
 const OUTLINE_KEY: &[u8] = b"l";
 
@@ -282,19 +284,13 @@ impl Files {
         let mut purges = self.purges.lock();
         let must_shrink = self.must_shrink.swap(false, Relaxed);
         // A forced purge does not spare the file of a write under way.
-        let no_write = must_shrink.then(|| self.record.lock());
+        let mut no_write = must_shrink.then(|| self.record.lock());
         let purge = || {
             if self.is_purge_due.swap(false, Relaxed) || must_shrink {
                 purges.run_if_due(&self.engine)?;
             }
-            if must_shrink
-                && self.engine.get_used_size() as u64 > QUEUES.len() as u64 * FILE_BYTES
-                && live_bytes(&self.engine, DiskLog::SHORT_BYTES).is_some_and(|bytes| {
-                    DiskLog::room_to_rewrite(bytes) <= free_bytes(&self.folder.log_path())
-                })
-            {
-                self.engine.purge_manager().must_rewrite_append_queue(None, None);
-                self.engine.purge_manager().must_rewrite_rewrite_queue();
+            if let Some(record) = &mut no_write {
+                self.shrink(record)?;
             }
             // Or the write that uses a purged file again would wait for the note.
             let first = first_files(&self.engine);
@@ -317,6 +313,28 @@ impl Files {
         if is_purged {
             self.guard(free).ok();
         }
+    }
+
+    /// Purges the files that hold only cut entries, and the others too if the rest is little to copy.
+    fn shrink(&self, record: &mut raft_engine::LogBatch) -> raft_engine::Result<()> {
+        let (purger, bytes) = (self.engine.purge_manager(), self.system.synced_bytes());
+        let fits = |live| DiskLog::room_to_rewrite(live) <= free_bytes(&self.folder.log_path());
+        let (first, last) = self.engine.file_span(LogQueue::Append);
+        if bytes > SHRUNK_BYTES
+            && live_bytes(&self.engine, DiskLog::SHORT_BYTES.min(bytes / 4)).is_some_and(fits)
+        {
+            purger.must_rewrite_append_queue(None, None);
+            purger.must_rewrite_rewrite_queue();
+        } else if first < last {
+            // An idle group's would keep its file, and all later ones.
+            for (group, key) in itertools::iproduct!(self.engine.raft_groups(), [STATE_KEY, OUTLINE_KEY]) {
+                self.engine.get(group, key).map_or(Ok(()), |value| record.put(group, key.to_vec(), value))?;
+            }
+            self.engine.write(record, true)?;
+            // No file has this number, so no entry is copied.
+            purger.must_rewrite_append_queue(Some(0), None);
+        }
+        Ok(())
     }
 
     /// Changes the files, unless an earlier change has failed, and says whether it got to the end. Only a purge reads, and one

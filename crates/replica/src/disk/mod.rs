@@ -42,7 +42,7 @@ use std::sync::Arc;
 
 pub use engine::DiskEngine;
 pub use folder::{DataFolder, OpenError};
-pub use full::is_lack_of_room;
+pub use full::{is_lack_of_room, room_lacking_to_start};
 pub use give_up::BadFiles;
 pub use layers::DiskSnapshot;
 pub use log::DiskLog;
@@ -86,6 +86,10 @@ impl Disk {
         check: impl FnOnce(&Arc<DiskLog>) -> Result<(), OpenError>,
     ) -> Result<Disk, OpenError> {
         let fresh = folder.is_fresh()?;
+        if !fresh && full::free_bytes(folder.path()) < full::START_BYTES {
+            // What is wrong with the state is found again when that is opened.
+            rocks::remove_leftovers(folder).ok();
+        }
         folder.raise_format()?;
         if !fresh && matches!(DiskLog::check_note(folder), Err(OpenError::Corrupt(_))) {
             // The log may have lost its end, and is about to get a new note.

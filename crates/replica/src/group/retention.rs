@@ -68,14 +68,14 @@ impl Retention {
 
     /// Where the log may be cut after a flush. `held` is the last entry that all members have, and raft-rs may
     /// still read those after `told`, as a backup may those after `followed`. `size` measures the group, if it has rows.
-    /// `is_awaited` says that those who lack entries are likely to come for them.
+    /// `is_awaited` says that those who lack entries are likely to come for them. `kept_for_lag` is in flushes.
     fn after_flush<T>(
         &mut self,
         context: &Context<T>,
         held: u64,
         told: u64,
         followed: Option<u64>,
-        is_awaited: bool,
+        (is_awaited, kept_for_lag): (bool, usize),
         size: impl FnOnce() -> Option<u64>,
     ) -> Position {
         let is_in_use = self.is_in_use(context.now);
@@ -83,7 +83,6 @@ impl Retention {
             self.keep_log(context);
         }
         self.held_at_last_flush = held;
-        let kept_for_lag = if context.is_nearly_full { 0 } else { FLUSHES_KEPT_FOR_LAG };
         let most_kept = if is_in_use { FLUSHES_KEPT_FOR_TRANSFER } else { kept_for_lag };
         let unneeded = if is_in_use { 0 } else { held };
         let size = (is_in_use || is_awaited || followed.is_some()).then(size).flatten();
@@ -174,9 +173,23 @@ impl<T> Group<T> {
         let cut = self.log().base().index;
         let followed =
             self.retention.followers.want_after(cut, context.now).filter(|_| !context.is_nearly_full);
-        let is_awaited = self.awaits_all_members(context);
+        let for_members = (self.awaits_all_members(context), self.flushes_kept_for_lag(context));
         let base =
-            self.retention.after_flush(context, held, told, followed, is_awaited, || claim.map(size_of));
+            self.retention.after_flush(context, held, told, followed, for_members, || claim.map(size_of));
+        self.cut_log(context, base);
+    }
+
+    /// Cuts all that the engine is known to hold, whoever lacks it. With `is_flushing`, the last checkpoint is not yet so.
+    pub fn cut_all_flushed(&mut self, context: &mut Context<T>, is_flushing: bool) {
+        let flushed = self.retention.checkpoints.iter().nth_back(is_flushing.into()).map(|it| it.applied);
+        if let Some(base) =
+            flushed.filter(|it| self.record.has_state() && it.index <= self.raft.raft_log.applied)
+        {
+            self.cut_log(context, base);
+        }
+    }
+
+    fn cut_log(&mut self, context: &mut Context<T>, base: Position) {
         if base > self.log().base() {
             mark!("the log is cut");
             self.raft.mut_store().cut(base);
@@ -185,13 +198,25 @@ impl<T> Group<T> {
         }
     }
 
+    /// A nearly full store flushes several times a second, and a member that fell off its log might have no room for rows.
+    fn flushes_kept_for_lag(&self, context: &Context<T>) -> usize {
+        match context.is_nearly_full {
+            false => FLUSHES_KEPT_FOR_LAG,
+            true if self.has_member_silent_for(context, context.config.demote_ms) => 0,
+            true => FLUSHES_KEPT_FOR_TRANSFER,
+        }
+    }
+
+    fn has_member_silent_for(&self, context: &Context<T>, span: Millis) -> bool {
+        let mut others = self.record.layout.nodes().filter(|&node| node != context.me());
+        others.any(|node| context.now > context.peers.last_heard(node) + span)
+    }
+
     /// The longer log must not be what fills the disk.
     fn awaits_all_members(&self, context: &Context<T>) -> bool {
-        let absence = ABSENCE_IN_QUIETS * context.config.quiet_ms;
-        let is_gone = |node| node != context.me() && context.now > context.peers.last_heard(node) + absence;
         !context.is_nearly_full
             && context.room_to_fetch > FLUSHES_KEPT_FOR_LAG as u64 * context.config.flush_bytes as u64
-            && !self.record.layout.nodes().any(is_gone)
+            && !self.has_member_silent_for(context, ABSENCE_IN_QUIETS * context.config.quiet_ms)
     }
 
     pub fn keep_log_for(&mut self, context: &Context<T>, claim: LogClaim) {

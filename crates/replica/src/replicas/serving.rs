@@ -60,6 +60,12 @@ impl<E: Engine, T> Replicas<E, T> {
         self.context.is_nearly_full = is_nearly_full;
     }
 
+    /// For a disk that has no room for the next flush, which would let the logs be cut.
+    pub fn cut_all_flushed(&mut self) {
+        let is_flushing = self.context.engine.is_flushing();
+        self.groups.values_mut().for_each(|group| group.cut_all_flushed(&mut self.context, is_flushing));
+    }
+
     /// Shards' copies take in so many more bytes of rows. The rest of the disk is for the log and for compactions.
     pub fn set_room_to_fetch(&mut self, bytes: u64) {
         self.context.room_to_fetch = bytes;

@@ -83,3 +83,35 @@ fn a_log_is_kept_for_a_dead_member_unless_the_disk_is_nearly_full() {
     write_and_flush(cluster, 1);
     assert!(!has(cluster, leader, wanted));
 }
+
+#[test]
+fn a_nearly_full_store_keeps_its_log_for_a_member_that_is_a_few_quick_flushes_behind() {
+    let cluster = &mut Cluster::new(1, 3, 1, |_| {});
+    write_and_flush(cluster, 1);
+    let leader = cluster.leader(1).unwrap();
+    cluster.core(leader).set_nearly_full(true);
+    cluster.isolate((leader + 1) % 3);
+    let wanted = cluster.core(leader).applied_log(0).unwrap().applied() + 1;
+    for _ in 0..4 {
+        cluster.write_everywhere();
+        cluster.core(leader).want_engine_flush();
+        cluster.run(500);
+    }
+    assert!(has(cluster, leader, wanted));
+}
+
+#[test]
+fn a_store_without_room_for_a_flush_cuts_just_what_its_engine_holds() {
+    let cluster = &mut Cluster::new(1, 3, 1, |_| {});
+    cluster.write_everywhere();
+    cluster.run(500);
+    cluster.core(0).want_engine_flush();
+    cluster.run(2_000);
+    let flushed = cluster.core(0).applied_log(0).unwrap().applied();
+    cluster.write_everywhere();
+    cluster.run(500);
+    assert!(has(cluster, 0, flushed));
+    cluster.core(0).cut_all_flushed();
+    cluster.run(500);
+    assert!(!has(cluster, 0, flushed) && has(cluster, 0, flushed + 1));
+}

@@ -7,12 +7,13 @@
 //!
 //! Background work, which no client waits for, gets the time that is `spare`. Effects and triggers finish what was accepted,
 //! and are charged to the space that caused them. A space that cannot keep up with itself, on a lane that can, is limited by
-//! `backlogs`.
+//! `backlogs`. All that is written to a store with little free disk is taken from its `rations`.
 
 mod accounts;
 mod backlogs;
 mod gauge;
 mod queue;
+mod rations;
 mod spare;
 mod surge;
 mod weight;
@@ -31,6 +32,7 @@ use self::accounts::Accounts;
 use self::backlogs::Backlogs;
 pub use self::queue::Arrival;
 use self::queue::{Class, Entitlement, Proof, Queue, Waiting};
+pub use self::rations::{Ration, Rations};
 use self::spare::Spare;
 use self::surge::Surge;
 use self::weight::weight_of;
@@ -99,6 +101,7 @@ pub struct Admission {
     /// Another lane of the node [lacks a core](Self::lacks_a_core).
     pub is_asked_to_give_way: bool,
     pub(crate) seniority: Seniority,
+    pub rations: Rations,
 }
 
 impl Admission {

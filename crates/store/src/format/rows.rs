@@ -137,6 +137,9 @@ pub const DUE_TIMERS: Family<(Seq, u64), DueTimer, part::Timers> =
 pub const TICKS: Family<(UnixMs, u64), NextTick, part::Schedules> = Family::new(Queues, b's', "schedule");
 pub const REQUESTS: Family<RequestKey, PendingRequest, part::Requests> =
     Family::new(Queues, b'h', "HTTP request");
+/// By a request's seq, once it has been put off with a large one. From version 7.
+pub const REQUEST_BODIES: Family<Seq, bytes::Bytes, part::Requests> =
+    Family::new(Queues, b'b', "body of a request");
 /// By a request's seq, from its first attempt on. From version 6.
 pub const ATTEMPTS: Family<Seq, Attempts, part::Requests> =
     Family::new(Queues, b'a', "record of a request's attempts");
@@ -497,6 +500,8 @@ pub struct Attempts {
 }
 
 impl super::Row for Attempts {}
+
+impl super::Row for bytes::Bytes {}
 
 /// When a timer is due, and its number.
 pub type TimerKey = (UnixMs, u64);

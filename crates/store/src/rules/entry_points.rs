@@ -411,7 +411,7 @@ entry_points! {
         pub(super) fn has_room_for(growth: Growth) -> Result<bool>;
         pub(super) fn check_room_for(growth: Growth) -> Result<()>;
         pub(super) fn check_room() -> Result<()>;
-        pub(super) fn check_unasked_growth() -> Result<()>;
+        pub(super) fn check_what_is_written() -> Result<()>;
         pub(super) fn is_over_share(program: &Name) -> Result<bool>;
         pub(super) fn check_room_for_event(program: &Name) -> Result<()>;
         pub(super) fn answer_must_wait(program: &Name) -> Result<bool>;

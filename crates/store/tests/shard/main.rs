@@ -33,6 +33,7 @@ mod pins;
 mod policies;
 mod programs;
 mod random;
+mod rations;
 mod refusals;
 mod rollbacks;
 mod room;

@@ -35,6 +35,7 @@ pub struct Disk {
     pub reads: Cell<usize>,
     pub scans: Cell<usize>,
     pub writes: usize,
+    pub written_bytes: usize,
     /// For the change log.
     pub annexes: Vec<Vec<u8>>,
 }
@@ -81,11 +82,13 @@ impl Txn for Disk {
 
     fn put(&mut self, table: Table, key: &[u8], value: &[u8]) {
         self.writes += 1;
+        self.written_bytes += key.len() + value.len();
         self.tables.put(table, key, value);
     }
 
     fn delete(&mut self, table: Table, key: &[u8]) {
         self.writes += 1;
+        self.written_bytes += key.len();
         self.tables.delete(table, key);
     }
 

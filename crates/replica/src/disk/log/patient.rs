@@ -21,6 +21,7 @@ use raft_engine::internals::{FileId, FileNameExt, LogQueue};
 
 use super::synced::{Ends, Note};
 use crate::disk::blame::{PAUSES_BEFORE_A_LOSS_MS, is_hindrance, patiently};
+use crate::disk::full::outlasting_a_failing_file;
 
 /// Before each repetition of a read that the disk has failed, after the start. One copy is at stake, and other work waits.
 const LATER_PAUSES_MS: &[u64] = &[10, 40];
@@ -83,6 +84,17 @@ impl PatientFiles {
 
     pub fn synced_length(&self, file: FileId) -> u64 {
         self.0.lengths.lock().get(&file).copied().unwrap_or(0)
+    }
+
+    /// Of all files in use.
+    pub fn synced_bytes(&self) -> u64 {
+        self.0
+            .lengths
+            .lock()
+            .iter()
+            .filter(|(file, _)| !self.0.note.get().is_some_and(|it| it.has_purged(**file)))
+            .map(|(_, bytes)| bytes)
+            .sum()
     }
 
     pub fn check_none_is_missing(&self, folder: &Path) -> io::Result<()> {
@@ -272,7 +284,9 @@ pub struct Writer {
 
 impl Write for Writer {
     fn write(&mut self, record: &[u8]) -> io::Result<usize> {
-        record.chunks(PIECE_BYTES).try_for_each(|piece| self.plain.write_all(piece))?;
+        for piece in record.chunks(PIECE_BYTES) {
+            outlasting_a_failing_file(|| self.plain.write_all(piece))?;
+        }
         self.file.unsynced_end.store(self.plain.stream_position()?, Relaxed);
         // A purge would sync several records at once, but a replay looks for torn entries only in the last.
         if self.file.id.is_some_and(|id| id.queue == LogQueue::Rewrite) {

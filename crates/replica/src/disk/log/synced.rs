@@ -154,6 +154,10 @@ impl Note {
         Ok(())
     }
 
+    pub fn has_purged(&self, file: FileId) -> bool {
+        self.ends.lock().has_purged(file)
+    }
+
     pub fn sync(&self) -> io::Result<()> {
         self.file.read().sync_data()
     }

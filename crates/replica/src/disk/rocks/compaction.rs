@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender, select};
 use parking_lot::{Mutex, ReentrantMutex, RwLock, RwLockWriteGuard};
@@ -17,9 +17,12 @@ use super::emptied::Shrinkage;
 use super::file_calls::{compact_files, without_compactions};
 use super::files::{Stack, bytes_of};
 use super::plan::{Job, Planner};
+use super::sweep::Sweeps;
+use crate::disk::full::is_lack_of_room;
 use crate::disk::tuning::compaction_lag;
 
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
+const WARN_EVERY: Duration = Duration::from_secs(60);
 /// The merges that only free disk hold up a batch for no more than this many times its size.
 const SHRINKING_PER_BATCH: u64 = 16;
 /// The copies of a shard take the same writes, so without chance they would all merge at the same moments.
@@ -31,12 +34,15 @@ const MERGES_IN_ESTIMATE: f64 = 4.0;
 
 pub(super) struct Compaction {
     /// Held from planning jobs until they have run. An import and a wipe plan their own.
-    planning: ReentrantMutex<()>,
+    pub planning: ReentrantMutex<()>,
+    pub sweeps: Mutex<Sweeps>,
     /// Shared by jobs, and held alone by whoever adds or unlinks files below the first level.
     turn: RwLock<()>,
     /// There is a [`Compactor`], and it has not just failed. Otherwise nobody may wait for it.
     is_working: AtomicBool,
     outlook: Mutex<Outlook>,
+    /// Of a job that found no room.
+    warned_at: Mutex<Option<Instant>>,
     wake: Sender<()>,
     woken: Receiver<()>,
 }
@@ -60,8 +66,8 @@ impl Outlook {
 impl Default for Compaction {
     fn default() -> Self {
         let ((wake, woken), outlook) = (crossbeam_channel::bounded(1), Outlook::after_a_batch(1.0).into());
-        let (planning, turn) = Default::default();
-        Self { planning, turn, is_working: false.into(), outlook, wake, woken }
+        let (planning, sweeps, turn, warned_at) = Default::default();
+        Self { planning, sweeps, turn, warned_at, is_working: false.into(), outlook, wake, woken }
     }
 }
 
@@ -120,11 +126,18 @@ impl Drop for Compactor {
 
 fn work(rocks: &Rocks, shrinkages: &Receiver<Shrinkage>) {
     loop {
-        shrinkages.try_iter().for_each(|shrinkage| rocks.compact_emptied(shrinkage));
+        shrinkages.try_iter().for_each(|shrinkage| rocks.note_shrinkage(shrinkage));
         let has_succeeded = rocks.compact_once().is_ok();
         rocks.compaction.is_working.store(has_succeeded, Relaxed);
+        if rocks.compact_emptied() && has_succeeded {
+            rocks.compaction.wake();
+        }
+        let is_sweeping = rocks.sweep();
+        if is_sweeping {
+            rocks.compaction.wake();
+        }
         rocks.measure_headroom();
-        let next = match has_succeeded {
+        let next = match has_succeeded || is_sweeping {
             true => select! {
                 recv(shrinkages) -> shrinkage => shrinkage.map(Some).ok(),
                 recv(rocks.compaction.woken) -> _ => Some(None),
@@ -135,7 +148,7 @@ fn work(rocks: &Rocks, shrinkages: &Receiver<Shrinkage>) {
             },
         };
         let Some(shrinkage) = next else { return };
-        shrinkage.into_iter().for_each(|shrinkage| rocks.compact_emptied(shrinkage));
+        shrinkage.into_iter().for_each(|shrinkage| rocks.note_shrinkage(shrinkage));
     }
 }
 
@@ -156,8 +169,10 @@ impl Rocks {
         *self.compaction.outlook.lock()
     }
 
-    fn is_batch_due(&self) -> bool {
-        self.plan(|it| it.fill()) >= self.outlook().due_fill
+    /// New rows free nothing until they have reached their stacks.
+    pub(super) fn is_batch_due(&self) -> bool {
+        let fill = self.plan(|it| it.fill());
+        fill >= self.outlook().due_fill || fill > 0.0 && self.is_short_of_room()
     }
 
     fn merge_batch(&self) -> Result<(), String> {
@@ -256,7 +271,7 @@ impl Rocks {
     }
 
     /// Tries them all. No two may share a file, or keys of a level.
-    fn run(&self, jobs: &[Job]) -> Result<(), String> {
+    pub(super) fn run(&self, jobs: &[Job]) -> Result<(), String> {
         let left = Mutex::new(jobs.iter());
         let work = || {
             let results = std::iter::from_fn(|| left.lock().next()).map(|job| self.run_one(job, 0));
@@ -284,7 +299,21 @@ impl Rocks {
         match result {
             // Its files have been merged or dropped since it was planned.
             Err(error) if error.contains("does not exist") && !self.has_all(&job.files) => Ok(()),
+            Err(error) if is_lack_of_room(&error) => {
+                self.warn_of_lack(job);
+                Err(error)
+            }
             result => result.inspect_err(|error| tracing::debug!(error, "a compaction has failed")),
+        }
+    }
+
+    fn warn_of_lack(&self, job: &Job) {
+        let mut warned_at = self.compaction.warned_at.lock();
+        if warned_at.is_none_or(|at| at.elapsed() >= WARN_EVERY) {
+            *warned_at = Some(Instant::now());
+            let mib =
+                bytes_of(self.files().all().filter(|it| job.files.contains(&it.name))).div_ceil(1 << 20);
+            tracing::error!("a compaction waits for room on the disk; it needs up to {mib} MiB free");
         }
     }
 

@@ -3,8 +3,8 @@
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Instant;
 
 use parking_lot::Mutex;
@@ -18,6 +18,7 @@ use crate::disk::tuning::{self, Limits};
 
 pub(super) struct Headroom {
     free_bytes: AtomicU64,
+    is_short: AtomicBool,
     /// With the number of their set. Listing goes through them all.
     files: Mutex<(u64, Arc<Files>)>,
     /// Held while measuring.
@@ -40,8 +41,8 @@ impl Headroom {
         let free = crate::disk::full::free_bytes(state);
         let limits = Limits::fitting(free, bytes_on_disk(state));
         let measured = Measured { limits, claim: 0, new_bytes: 0, fill: 0.0, backlog: None };
-        let (files, measuring) = Default::default();
-        Self { free_bytes: free.into(), files, measuring, measured: measured.into() }
+        let (is_short, files, measuring) = Default::default();
+        Self { free_bytes: free.into(), is_short, files, measuring, measured: measured.into() }
     }
 
     pub fn limits(&self) -> Limits {
@@ -64,8 +65,24 @@ impl Rocks {
         self.headroom.free_bytes.store(bytes, Relaxed);
     }
 
+    /// While it is, compactions free all that they can.
+    pub fn set_short_of_room(&self, is_short: bool) {
+        if is_short & !self.headroom.is_short.swap(is_short, Relaxed) {
+            self.compaction.wake();
+        }
+    }
+
+    pub(super) fn is_short_of_room(&self) -> bool {
+        self.headroom.is_short.load(Relaxed)
+    }
+
     pub fn free_disk(&self) -> u64 {
         self.headroom.free_bytes.load(Relaxed)
+    }
+
+    /// Whether the first level had a file, as last measured.
+    pub fn has_new_files(&self) -> bool {
+        self.measured().new_bytes > 0
     }
 
     pub fn backlog(&self) -> Option<Backlog> {
@@ -111,7 +128,7 @@ impl Rocks {
                 .map_or_else(Instant::now, |it| it.since),
             room_bytes: ((tuning::CROWDED_FILL / fill - 1.0) * new_bytes as f64) as u64,
         });
-        self.leisure.set_behind(backlog.is_some());
+        self.leisure.set_behind(backlog.is_some() || self.is_short_of_room());
         *self.headroom.measured.lock() =
             Measured { limits, claim: claim.saturating_sub(written), new_bytes, fill, backlog };
         self.renew_sizes(bytes_of(files.all()));

@@ -27,6 +27,7 @@ mod rewrite;
 mod run_writer;
 mod scrub;
 mod sizes;
+mod sweep;
 #[cfg(test)]
 mod tests;
 
@@ -55,7 +56,7 @@ pub use self::keys::families;
 use self::keys::{NO_ROW, RECORDS, bounded, end_key, is_within_a_family, row_key};
 use self::new_file::{is_empty_range, write_file};
 use self::opening::open_error;
-pub use self::opening::{check_at_start, is_sound};
+pub use self::opening::{check_at_start, is_sound, remove_leftovers};
 pub use self::rewrite::room_to_rewrite;
 pub use self::run_writer::RunWriter;
 pub use self::scrub::{Rereader, read_records};
@@ -104,7 +105,7 @@ impl Rocks {
         cutter::install(&mut options);
         hurry::install(&mut options);
         let bad_files = Arc::new(BadFileList::read(folder)?);
-        listener::list_what_compactions_cannot_read(&mut options, bad_files.clone());
+        listener::outlast_failed_jobs(&mut options, bad_files.clone());
         let open = || {
             let db = DB::open(&options, folder.state_path())?;
             Ok((periods::read_list(&db)?, db))
@@ -159,6 +160,8 @@ impl Rocks {
             writes.for_each(drop);
         } else {
             write_file(&path, writes, (&self.encode_periods(), must_list), is_obstructed, &mut stints)
+                // The part that fitted would keep the last room from the log.
+                .inspect_err(|_| _ = fs::remove_file(&path))
                 .map_err(write_error)?;
         }
         // Before the new file joins them, since it may hold rows that were written after the expiry.

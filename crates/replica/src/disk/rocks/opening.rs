@@ -60,6 +60,19 @@ pub fn check_at_start(folder: &DataFolder) -> Result<Records, OpenError> {
     examine(folder).map(|(records, _)| records)
 }
 
+/// Deletes what takes room and is of no use, without writing anything: a file that RocksDB never took, and its messages.
+pub fn remove_leftovers(folder: &DataFolder) -> Result<(), OpenError> {
+    // It may need that file.
+    check_at_start(folder)?;
+    for entry in fs::read_dir(folder.state_path())? {
+        let entry = entry?;
+        if entry.file_name().to_str().is_some_and(|name| name == NEW_FILE || name.starts_with("LOG")) {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(folder.remove_temporaries()?)
+}
+
 /// For a state that is about to be opened for writing.
 pub(super) fn prepare(folder: &DataFolder) -> Result<(), OpenError> {
     if let (_, Some(length)) = examine(folder)? {

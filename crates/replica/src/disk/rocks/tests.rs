@@ -186,7 +186,7 @@ fn dropping_a_damaged_copys_rows_does_not_cost_the_whole_state() {
         shrinkage.count(&drop_rows);
         assert!(!shrinkage.is_empty());
         rocks.write([drop_rows, EngineWrite::Record { group: 1, record: b"partial" }].into_iter()).unwrap();
-        rocks.compact_emptied(shrinkage.written(&rocks));
+        rocks.note_shrinkage(shrinkage.written(&rocks));
         write_files(&rocks, 1);
     }
 }
@@ -553,7 +553,7 @@ fn a_dropped_copy_loses_its_own_files_unread_and_no_other_is_rewritten() {
     );
     shrinkage.count(&deletion);
     rocks.write([deletion, RECORD].into_iter()).unwrap();
-    rocks.compact_emptied(shrinkage.written(&rocks));
+    rocks.note_shrinkage(shrinkage.written(&rocks));
 
     let after = rocks.files();
     assert!(
@@ -632,5 +632,93 @@ fn a_tight_disk_has_overwritten_rows_merged_away_and_added_ones_left_alone() {
         let kept = before.all().filter(|old| after.all().any(|it| it.name == old.name));
         let kept_percent = 100 * files::bytes_of(kept) / files::bytes_of(before.all());
         assert_eq!(kept_percent > 70, !overwrites, "{kept_percent}%");
+    }
+}
+
+fn key_of(space: u64, row: u64) -> Vec<u8> {
+    [space, row].map(u64::to_be_bytes).concat()
+}
+
+#[test]
+fn a_store_that_is_short_of_room_frees_large_rows_that_few_small_ones_hide() {
+    for (is_replaced, is_read) in itertools::iproduct!([false, true], [false, true]) {
+        let dir = tempfile::tempdir().unwrap();
+        let (rocks, table) = (open(dir.path()), Table::Data);
+        let (keys, large) =
+            (Vec::from_iter((0..1_000).map(|row| key_of(7, row))), rand::random::<[u8; 50_000]>());
+        let value = |at: usize| &large[..if at.is_multiple_of(10) { large.len() } else { 10 }];
+        let rows = keys.iter().enumerate().map(|(at, key)| EngineWrite::Put { table, key, value: value(at) });
+        rocks.write(rows.chain([RECORD])).unwrap();
+        assert!(rocks.rewrite());
+        let (whole, reader) = (bytes_in_files(&rocks), is_read.then(|| rocks.snapshot()));
+        let hiding = keys.iter().step_by(10).map(|key| match is_replaced {
+            true => EngineWrite::Put { table, key, value: b"archived" },
+            false => EngineWrite::Delete { table, key },
+        });
+        rocks.write(hiding.chain([RECORD])).unwrap();
+        if is_read {
+            // This leaves one run, which still has the rows.
+            assert!(rocks.rewrite() && bytes_in_files(&rocks) >= whole);
+        }
+        rocks.set_short_of_room(true);
+        let compactor = Compactor::start(&rocks).unwrap();
+        drop(reader);
+        compactor.wake();
+        wait_until("the rows are freed", || bytes_in_files(&rocks) < whole / 10);
+        drop(compactor);
+        while rocks.sweep() {}
+        let names = || Vec::from_iter(rocks.files().all().map(|file| file.name.clone()));
+        let swept = names();
+        assert!(!rocks.sweep() && names() == swept, "nothing is merged twice");
+    }
+}
+
+/// Each space gets so many rows of 1,000 bytes, and then loses its first few.
+fn shrink_spaces(rocks: &Rocks, spaces: u64, rows: u64, lost: u64) {
+    let keys = |rows| Vec::from_iter(itertools::iproduct!(0..spaces, 0..rows).map(|it| key_of(it.0, it.1)));
+    let (table, value, all, first) = (Table::Data, &rand::random::<[u8; 1_000]>(), keys(rows), keys(lost));
+    rocks.write(all.iter().map(|key| EngineWrite::Put { table, key, value }).chain([RECORD])).unwrap();
+    let mut shrinkage = Shrinkage::default();
+    let deletions = first.iter().map(|key| EngineWrite::Delete { table, key });
+    rocks.write(deletions.inspect(|write| shrinkage.count(write)).chain([RECORD])).unwrap();
+    rocks.note_shrinkage(shrinkage.written(rocks));
+}
+
+#[test]
+fn a_look_at_a_space_that_has_lost_a_few_rows_reads_only_a_few() {
+    use rocksdb::perf::{PerfContext, PerfMetric, PerfStatsLevel, set_perf_stats};
+    let dir = tempfile::tempdir().unwrap();
+    let rocks = open(dir.path());
+    set_perf_stats(PerfStatsLevel::EnableCount);
+    let mut context = PerfContext::default();
+    context.reset();
+    shrink_spaces(&rocks, 4, 2_000, 2);
+    assert!(!rocks.compact_emptied());
+    let read = context.metric(PerfMetric::IterReadBytes);
+    assert!((1..400_000).contains(&read), "{read}");
+}
+
+#[test]
+fn looks_at_shrunk_spaces_give_way_to_a_batch_and_go_on_after_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let rocks = open(dir.path());
+    shrink_spaces(&rocks, 8, 1_000, 1_000);
+    write_files(&rocks, BATCH_FILES);
+    let before = bytes_in_files(&rocks);
+    assert!(rocks.compact_emptied() && bytes_in_files(&rocks) == before);
+    let _compactor = Compactor::start(&rocks).unwrap();
+    wait_until("the rows are freed", || bytes_in_files(&rocks) < 100_000);
+}
+
+#[test]
+fn a_space_that_has_gained_more_rows_than_it_has_lost_has_not_shrunk() {
+    let (keys, table) = ([0, 1, 2].map(|row| key_of(7, row)), Table::Data);
+    for deleted in 0..keys.len() {
+        let mut shrinkage = Shrinkage::default();
+        for (at, key) in keys.iter().enumerate() {
+            let put = EngineWrite::Put { table, key, value: b"row" };
+            shrinkage.count(&if at == deleted { EngineWrite::Delete { table, key } } else { put });
+        }
+        assert!(shrinkage.is_empty(), "{deleted}");
     }
 }

@@ -90,6 +90,8 @@ pub struct OfQuota {
     pub needs_count: Option<CountFor>,
     pub overdraft: Overdraft,
     pub(in crate::rules) has_asked_for_room: bool,
+    /// It stores what would be lost if it were refused.
+    pub(in crate::rules) cannot_wait: bool,
     /// What noting the space's size has written, which is no growth.
     pub(in crate::rules) size_row_bytes: usize,
 }

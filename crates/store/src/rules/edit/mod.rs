@@ -20,7 +20,7 @@ use self::gathered::Gathered;
 use self::parts::TendsAllRows;
 pub use self::writes::Writes;
 use super::{Cache, Overdraft, Unwritten};
-use crate::admission::{Finished, Seniority};
+use crate::admission::{Finished, Ration, Seniority};
 use crate::format::{Family, Header, KeyPart, Reader, Row};
 use crate::known_keys::KnownKeys;
 use crate::problem::{Problem, Result};
@@ -54,6 +54,8 @@ pub struct Setting<'a> {
     pub space_bytes: u64,
     /// The disk of one of the shard's copies is nearly full.
     pub lacks_disk: bool,
+    /// What those disks can take now.
+    pub ration: Ration,
     /// A count that may find the space full is under way.
     pub is_being_counted: bool,
     /// Its last count has not failed.
@@ -159,7 +161,7 @@ impl<'a> Edit<'a> {
         // Nobody else hears of a chore's refusal.
         self.check_size(limits::EDIT_BYTES)
             .inspect_err(|_| tracing::warn!(space = %self.space(), "an edit is too large, and is refused"))?;
-        self.quota().check_unasked_growth()?;
+        self.quota().check_what_is_written()?;
         self.quota().note_growth().map(|()| value)
     }
 

@@ -167,6 +167,7 @@ parts! {
         calls failures, outcomes, programs, queue, quota, secrets;
         header request_floor_mut: UnixMs = cold.http.request_floor;
         header requests_mut: u64 = cold.http.requests;
+        gathered cannot_wait_mut: bool = quota.cannot_wait;
         gathered dozing_request_mut: Option<RequestKey> = requests.dozing;
         gathered first_request_mut: Option<RequestKey> = requests.first;
         gathered withdrawn_requests_mut: Vec<crate::Due> = requests.withdrawn;

@@ -142,7 +142,8 @@ impl Edit<'_, part::Requests> {
 
     pub(super) fn move_request(&mut self, key: RequestKey, due: u64, pending: &PendingRequest) -> Result<()> {
         self.delete(&REQUESTS, &key);
-        self.schedule_request((due, key.1), pending);
+        let moved = self.without_large_body(key.1, pending)?;
+        self.schedule_request((due, key.1), &moved);
         self.move_key(key, Some((due, key.1)), pending)
     }
 }

@@ -45,7 +45,7 @@ impl Edit<'_, part::Inbox> {
                 Parcel::Letter { letter, .. }
                 | Parcel::Retry { letter, .. }
                 | Parcel::LetterOfTenant { letter, .. } => self.must_wait(source, letter)?,
-                Parcel::Reply { .. } => !self.quota().has_room_for(Growth::Arrival)?,
+                Parcel::Reply { .. } => !self.has_room_for_effect_of(source)?,
                 Parcel::Farewell(next) if after == mark.head() => {
                     !self.outbox().take_farewell(source, *next)?
                 }
@@ -82,7 +82,12 @@ impl Edit<'_, part::Inbox> {
             && !self.header.is_being_deleted()
             && (self.queue().is_behind(&letter.program, limits::PENDING_EVENTS_FOR_EFFECTS)
                 || self.quota().standing(&letter.program)? == Standing::Full);
-        Ok(is_behind || !self.quota().has_room_for(Growth::Arrival)?)
+        Ok(is_behind || !self.has_room_for_effect_of(source)?)
+    }
+
+    fn has_room_for_effect_of(&mut self, source: &Name) -> Result<bool> {
+        let growth = if source == self.space() { Growth::OwnEffect } else { Growth::Arrival };
+        self.quota().has_room_for(growth)
     }
 
     pub(in crate::rules) fn set_mark(&mut self, source: &Name, mark: &Mark) {

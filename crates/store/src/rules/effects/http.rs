@@ -118,6 +118,7 @@ impl Edit<'_, part::Requests> {
         // An answer that has come is taken, or its request would be made again.
         self.quota().waive();
         self.delete(&REQUESTS, &key);
+        self.delete_body(key.1, pending);
         if pending.is_none_or(|it| it.request.policy.is_some()) {
             self.delete(&ATTEMPTS, &key.1);
         }
@@ -208,7 +209,8 @@ impl Edit<'_, part::Requests> {
         was_interrupted: bool,
     ) -> Result<Started> {
         let not = |()| Started::Not;
-        let pending = match self.stored.get(&REQUESTS, &key) {
+        let stored = self.stored.get(&REQUESTS, &key);
+        let pending = match stored.and_then(|row| row.map(|it| self.with_body(key.1, it)).transpose()) {
             Err(Problem::Malformed(kind)) => {
                 self.remove_request(key, None, None)?;
                 return self.outcomes().report_loss(kind).map(not);
@@ -391,9 +393,10 @@ impl Edit<'_, part::Requests> {
     pub(super) fn fail_request(
         &mut self,
         key: RequestKey,
-        mut pending: PendingRequest,
+        pending: PendingRequest,
         error: EventError,
     ) -> Result<()> {
+        let mut pending = self.with_body(key.1, pending)?;
         if self.is_orphan(key, &pending)? {
             pending.request.reply_to = None;
         }

@@ -1,7 +1,8 @@
 //! A handler's effects: `timers`, `held_timers`, `cancels`, `stamps`, `old_doubts`, `outbox`, `own_sends`, `deliver` and
-//! `farewells` for sends, and `http`, `attempts`, `responses`, `streams`, `request_keys` and `secrets` for requests.
+//! `farewells` for sends, and `http`, `attempts`, `bodies`, `responses`, `streams`, `request_keys` and `secrets` for requests.
 
 pub mod attempts;
+mod bodies;
 mod cancels;
 pub(super) mod dates;
 mod deliver;
@@ -17,4 +18,4 @@ mod set_aside;
 mod stamps;
 pub mod streams;
 mod successors;
-mod timers;
+pub(super) mod timers;

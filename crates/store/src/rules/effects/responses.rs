@@ -23,6 +23,7 @@ impl Edit<'_, part::Requests> {
     /// Records how an attempt ended, unless another's end has been recorded first. False if the request is still due, as it was.
     pub fn finish_request(&mut self, answer: HttpAnswer) -> Result<bool> {
         let HttpAnswer { ticket, result, shown, has_left } = answer;
+        *self.gathered.cannot_wait_mut() = true;
         let (key, is_sent) = (ticket.key, result != HttpResult::Unsent);
         let pending = self.stored.get(&REQUESTS, &key)?.filter(|_| !self.header.is_being_deleted());
         let Some(pending) = pending else { return Ok(true) };

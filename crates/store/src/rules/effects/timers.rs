@@ -27,7 +27,7 @@ use crate::rules::Edit;
 /// How many timers a program's removal deletes. Any others follow, and none of them fires meanwhile.
 const CANCELLED_AT_ONCE: usize = 50_000;
 /// A timer takes one from a tick's budget, and another for each of this many bytes.
-const BYTES_PER_STEP: usize = 4_096;
+pub const BYTES_PER_STEP: usize = 4_096;
 /// What operators see as a marker's stream. No real stream can have this name.
 const MARKER_STREAM: &str = "(timers)";
 

@@ -1,7 +1,7 @@
 //! The one check for room: within the space's limit of [`size`], and above the disks' reserve.
 //!
 //! A rule says what kind of [`Growth`] it brings. One that says nothing is judged by what it wrote, so none can forget to ask.
-//! `waves` finds the kinds that a wave has.
+//! `waves` finds the kinds that a wave has. Whatever its kind, an edit must also fit the disks' [`Ration`].
 
 mod accounts;
 mod share;
@@ -9,11 +9,12 @@ mod size;
 mod waves;
 
 use tidewell_model::wave::Lack;
-use tidewell_model::{ErrorCode, Millis, limits};
+use tidewell_model::{ErrorCode, Millis, limits, mark};
 
 pub(super) use self::accounts::{Books, Standing};
 pub use self::size::{Count, CountFor};
-use super::Edit;
+use super::{Edit, Setting};
+use crate::admission::Ration;
 use crate::format::rows::{OVERDRAWN, Overdrawn};
 use crate::format::{Header, period_of_keys};
 use crate::part;
@@ -21,6 +22,8 @@ use crate::problem::{Problem, Result, absent_if_malformed};
 
 /// What a rule may put without asking: marks, counters and the like.
 const BOOKKEEPING_BYTES: usize = 4 << 10;
+/// What it may write whatever is left of the ration, such as a lease.
+const TRIFLING_BYTES: usize = 1 << 10;
 const LEAST_ALLOWANCE: u64 = 1 << 20;
 const MOST_ALLOWANCE_OF_DISK: u64 = 32 << 20;
 /// Kept answers have this part of the allowance.
@@ -32,6 +35,8 @@ pub enum Growth {
     New,
     /// What can wait where it is stored: a letter, a reply, a request for one, or a deferred event.
     Arrival,
+    /// A letter or reply that only leaves the space's own outbox.
+    OwnEffect,
     /// An answer that is kept under its key, though its request frees nothing.
     Answer(i64),
     /// What the runs of accepted events add.
@@ -54,8 +59,14 @@ pub struct Overdraft {
     pub has_stopped_derived: bool,
 }
 
+/// A wave of several runs that no ration would cover comes again in parts.
+pub fn most_wave_bytes(ration: Ration) -> usize {
+    (ration.whole as usize).max(BOOKKEEPING_BYTES)
+}
+
 impl Edit<'_, part::Quota> {
-    /// For an edit that frees room, stops growth, or only moves or finishes what the space has taken on.
+    /// For an edit that frees room, stops growth, or only moves or finishes what the space has taken on. It still takes its
+    /// bytes from the ration.
     pub fn waive(&mut self) {
         *self.gathered.has_asked_for_room_mut() = true;
     }
@@ -65,7 +76,7 @@ impl Edit<'_, part::Quota> {
         self.waive();
         // A restore may shrink the space, and must not stop half-way.
         let is_full = self.header.cold.life.restoring.is_none() && self.is_full()?;
-        let (lacks_disk, limit) = (self.setting.lacks_disk, self.setting.space_bytes);
+        let Setting { lacks_disk, space_bytes: limit, ration, .. } = *self.setting;
         let (lack, allowance) = match (lacks_disk, is_full) {
             (true, _) => (Lack::Disk, MOST_ALLOWANCE_OF_DISK.min(limit / 64).max(LEAST_ALLOWANCE)),
             (false, true) => (Lack::Size, (limit / 8).max(LEAST_ALLOWANCE)),
@@ -77,11 +88,13 @@ impl Edit<'_, part::Quota> {
         let fits = match growth {
             Growth::New => false,
             // It waits only for rows that the space's owner can delete, so never for another space or for itself.
-            Growth::Arrival => {
-                self.header.is_being_deleted() || !lacks_disk && size.counted - size.outbox <= limit
+            Growth::Arrival if lacks_disk && !ration.takes_arrivals => self.header.is_being_deleted(),
+            Growth::Arrival | Growth::OwnEffect => {
+                self.header.is_being_deleted() || size.counted - size.outbox <= limit
             }
             Growth::Answer(bytes) => self.draw(|it| &mut it.answers, bytes, allowance / ANSWERS_ONE_IN)?,
             Growth::Runs(_) if is_full => return Ok(Some(Lack::Size)),
+            Growth::Runs(1..) if !ration.may_grow => false,
             Growth::Runs(bytes) => self.draw(|it| &mut it.runs, bytes, allowance)?,
             Growth::Derived(bytes) => self.draw(|it| &mut it.derived, bytes, allowance)?,
             Growth::Copies => !is_far_over || self.header.failures() == 0,
@@ -135,7 +148,24 @@ impl Edit<'_, part::Quota> {
     }
 
     /// Comes after every rule.
-    pub(in crate::rules) fn check_unasked_growth(&mut self) -> Result<()> {
+    pub(in crate::rules) fn check_what_is_written(&mut self) -> Result<()> {
+        self.check_unasked_growth()?;
+        let (bytes, accepted) = (self.written_bytes(), self.gathered.queue.accepted_bytes);
+        let ration = self.setting.ration;
+        if ration.covers(bytes, false)
+            || bytes <= TRIFLING_BYTES && accepted == 0
+            || self.gathered.quota.cannot_wait
+            || ration.covers(bytes, self.writes.put_bytes() + accepted <= BOOKKEEPING_BYTES)
+        {
+            return Ok(());
+        }
+        mark!("an edit waits for room on a disk");
+        Err(Problem::overloaded(
+            "the disk of a store that holds the space is nearly full: try again soon, or write less at once",
+        ))
+    }
+
+    fn check_unasked_growth(&mut self) -> Result<()> {
         let is_closed = |header: &Header| header.is_being_deleted() || header.is_off_limits();
         if self.gathered.quota.has_asked_for_room || is_closed(&self.header) || is_closed(self.before) {
             return Ok(());

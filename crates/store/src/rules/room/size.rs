@@ -10,8 +10,8 @@ use tidewell_model::storage::{Scan, Table};
 
 use super::accounts::Accounts;
 use crate::format::rows::{
-    ATTEMPTS, CHANGES, DEFERRED_CHANGES, DEFERRED_TRIGGERS, DEFERRED_TURNS, LOGS, OUTBOX, REQUEST_KEYS,
-    REQUESTS, SIZE, Size,
+    ATTEMPTS, CHANGES, DEFERRED_CHANGES, DEFERRED_TRIGGERS, DEFERRED_TURNS, LOGS, OUTBOX, REQUEST_BODIES,
+    REQUEST_KEYS, REQUESTS, SIZE, Size,
 };
 use crate::format::usage::is_usage;
 use crate::format::{successor, tables_of};
@@ -61,7 +61,13 @@ impl Count {
         if is_in(&[DEFERRED_CHANGES.place(), DEFERRED_TURNS.place(), DEFERRED_TRIGGERS.place()]) {
             self.found.outbox += bytes;
             self.accounts.deferred += bytes;
-        } else if is_in(&[OUTBOX.place(), REQUESTS.place(), ATTEMPTS.place(), REQUEST_KEYS.place()]) {
+        } else if is_in(&[
+            OUTBOX.place(),
+            REQUESTS.place(),
+            REQUEST_BODIES.place(),
+            ATTEMPTS.place(),
+            REQUEST_KEYS.place(),
+        ]) {
             self.found.outbox += bytes;
         }
         self.accounts.charge(table, key, row, bytes);

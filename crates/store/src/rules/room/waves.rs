@@ -3,7 +3,7 @@
 use tidewell_model::wave::{DerivedUpdate, GraphNode, Input, Verdict, Wave, growth_of_value, value_bytes};
 use tidewell_model::{DocId, Json, Millis, mark};
 
-use super::{Growth, Lack};
+use super::{BOOKKEEPING_BYTES, Growth, Lack};
 use crate::format::encoded_size;
 use crate::format::rows::GRAPH;
 use crate::part;
@@ -37,6 +37,10 @@ impl Edit<'_, part::Quota> {
         let (mut by_runs, derived) = (0, self.growth_of_derived(&wave.derived));
         if wave.has_runs_that_add() {
             let (added, events) = self.growth_of_runs(wave, |_| true)?;
+            if self.setting.ration.whole == 0 && added > BOOKKEEPING_BYTES as i64 {
+                // It would wait in flight, and the space's reads behind it.
+                return Ok(Some(Verdict::LacksDisk { for_derived: false }));
+            }
             by_runs = added - events + firings.weight as i64;
             match self.lack(Growth::Runs(by_runs))? {
                 Some(Lack::Size | Lack::Share) => return Ok(Some(Verdict::Full)),

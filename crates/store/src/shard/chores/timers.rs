@@ -5,7 +5,7 @@ use tidewell_model::{Millis, Name, Now, mark};
 use super::RETRY_AFTER;
 use crate::Context;
 use crate::problem::Result;
-use crate::rules::Edit;
+use crate::rules::{BYTES_PER_TIMER_STEP, Edit};
 use crate::shard::Shard;
 
 const TIMERS_AT_ONCE: usize = 1_000;
@@ -32,7 +32,7 @@ impl Shard {
         unfinished.iter().for_each(|space| self.chores.timers.set(space, Some(now)));
     }
 
-    /// Runs a rule that fires as many timers as its budget allows, unless admission has no time for any.
+    /// Runs a rule that fires as many timers as its budget allows, unless admission has no time or room for any.
     pub(super) fn in_spare_time<T>(
         &mut self,
         context: &mut Context<'_>,
@@ -43,7 +43,8 @@ impl Shard {
             mark!("timers that are due wait for spare time");
             return None;
         }
-        let allowed = context.admission.timers_allowed(space).min(TIMERS_AT_ONCE);
+        let fitting = context.ration().for_chores()?.div_ceil(BYTES_PER_TIMER_STEP).max(1);
+        let allowed = context.admission.timers_allowed(space).min(TIMERS_AT_ONCE).min(fitting);
         let mut budget = allowed;
         let result = self.bring_events(context, space, |edit| {
             edit.quota().waive();

@@ -209,7 +209,7 @@ impl Shard {
         }
         let full_at = self.written_bytes + WRITTEN_PER_TICK;
         for _ in 0..most {
-            if self.written_bytes >= full_at {
+            if self.written_bytes >= full_at || context.ration().is_overdrawn() {
                 break;
             }
             let Some((space, host, turn)) = self.outbound.lines.next_turn(context.now.mono) else { break };
@@ -228,6 +228,9 @@ impl Shard {
         for (due, place) in turn {
             match started.next().unwrap_or(Started::Not) {
                 Started::Attempt(job, sink) => {
+                    // Its end may write the body again, and cannot be refused.
+                    let bytes = job.body.as_ref().map_or(0, |body| body.len());
+                    context.admission.rations.charge(&context.route.replicas, bytes);
                     let stream = sink.map(|sink| Stream { sink: *sink, waiting: None });
                     let flight = Flight { number: job.ticket.attempt, due, place, stream };
                     outbound.spaces.entry(space.clone()).or_default().flights.insert(job.ticket.key, flight);

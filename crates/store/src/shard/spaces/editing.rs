@@ -9,7 +9,7 @@ use super::Spaces;
 use super::residents::{Place, Resident};
 use crate::format::{Header, Reader};
 use crate::problem::Result;
-use crate::rules::{Edit, Setting, Subject, Unwritten, Yield};
+use crate::rules::{Edit, Setting, Subject, Unwritten, Yield, most_wave_bytes};
 use crate::shard::Shard;
 use crate::{Action, Context};
 
@@ -102,7 +102,7 @@ impl Shard {
         before: &Header,
         rule: &mut dyn FnMut(&mut Edit<'_>) -> Result<()>,
     ) -> Result<bool> {
-        let (now, beginnings) = (context.now, self.standing.beginnings());
+        let (now, beginnings, ration) = (context.now, self.standing.beginnings(), context.ration());
         let setting = Setting {
             now,
             age: self.age(now),
@@ -116,11 +116,12 @@ impl Shard {
             cache_bytes: self.config.cache_bytes / 2,
             backlog_bound: context.admission.backlog_bound_of(space),
             seniority: &context.admission.seniority,
-            wave_bytes: self.config.wave_bytes,
+            wave_bytes: self.config.wave_bytes.min(most_wave_bytes(ration)),
             trigger_bytes: self.config.trigger_bytes,
             backlog_events: self.config.backlog_events,
             space_bytes: self.config.space_bytes,
             lacks_disk: self.quota.lacks_disk(now.mono),
+            ration,
             is_being_counted: self.quota.counts.is_checking(space),
             can_be_counted: !self.quota.counts.has_failed(space),
             keyring: &self.config.keyring,
@@ -204,6 +205,7 @@ impl Shard {
         writes.apply(context.txn);
         let bytes =
             bytes + self.recorder.record(context.txn, space, (&before, header), &gathered.written.logged);
+        context.admission.rations.charge(&context.route.replicas, bytes);
 
         let committed = resident.horizon.advance(context.layers, header.seq);
         let has_news = header.seq > before.seq || header.epoch != before.epoch || gathered.holder.repeat_feed;
