@@ -6,7 +6,7 @@
 
 use tidewell_model::{Millis, mark};
 
-use super::Micros;
+use super::{Admission, Micros};
 
 /// How busy the lane may be made while it has had clients within this time.
 const LEVEL: f32 = 0.6;
@@ -27,6 +27,8 @@ const KEPT_FOR: Millis = 15;
 /// What a space may overdraw, so that its timers go in batches.
 const LEAST_PORTION: Micros = 1_500;
 const ERRANDS_AT_LEAST_EVERY: Millis = 100;
+/// For a chore that may take hours: its share of the lane's time, and what it gets while the lane is over its level.
+const TRICKLE: [f32; 2] = [0.05, 0.005];
 
 #[derive(Debug, Default)]
 pub struct Spare {
@@ -42,6 +44,7 @@ pub struct Spare {
     balance: f32,
     earned: Micros,
     errands_at: Millis,
+    trickles_at: Micros,
 }
 
 impl Spare {
@@ -116,5 +119,19 @@ impl Spare {
         }
         self.errands_at = now + ERRANDS_AT_LEAST_EVERY;
         true
+    }
+}
+
+impl Admission {
+    /// Whether a chore that may take hours can make a step. All of the lane's shards share one pace.
+    pub(crate) fn may_trickle(&self, now: Millis) -> bool {
+        self.spare.trickles_at <= 1_000 * now
+    }
+
+    /// `cost` includes what the step brings upon other lanes, which do the same to this one.
+    pub(crate) fn on_trickle(&mut self, now: Millis, cost: Micros) {
+        let (spare, earliest) = (&mut self.spare, 1_000 * now.saturating_sub(KEPT_FOR));
+        let share = TRICKLE[usize::from(spare.is_over_its_level())];
+        spare.trickles_at = spare.trickles_at.max(earliest) + (cost as f32 / share) as Micros;
     }
 }

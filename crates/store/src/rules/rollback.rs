@@ -14,7 +14,7 @@ use crate::format::{Span, decode, name_in};
 use crate::part;
 use crate::problem::Result;
 
-const TARGETS_PER_STEP: usize = 64;
+const TARGETS_PER_STEP: usize = 8;
 
 impl<P> Edit<'_, P> {
     /// Whether it may have lost commits that followed this one. Each restore and each new era leaps so far.

@@ -1,7 +1,9 @@
 //! Noticing that a space has lost commits.
 
 use tidewell_model::era::{Era, FORCED_LEAP};
+use tidewell_model::outbox::Acknowledgement;
 use tidewell_model::request::{Request, Response};
+use tidewell_model::storage::Table;
 use tidewell_model::watch::Target;
 
 use crate::shorthand::*;
@@ -78,4 +80,25 @@ fn lost_effects_are_not_listed_as_replied() {
     world.ok("a", crate::carrying::delivery("b", "a", &rows));
     let page = crate::expect!(Response::Failures, world.ok("a", Request::Failures { after: 0, limit: 9 }));
     assert_eq!((page.items[0].failure.program.as_str(), page.items[0].replied), ("_lost", false));
+}
+
+#[test]
+fn a_new_era_asks_every_target_in_the_end_and_only_a_few_hundred_a_second() {
+    let (world, targets) =
+        (&mut World::new(Mode::Warm), Vec::from_iter((0..1_500).map(|it| format!("t{it}"))));
+    world.install("a");
+    world.emit("a", targets.iter().map(|target| send(target, letter("p", "1"))).collect());
+    for target in &targets {
+        let delivery = world.next_delivery("a", target).unwrap();
+        world.shard.on_acknowledged(world.now.mono, delivery, Acknowledgement::Taken);
+    }
+    world.pass(5_000);
+    let waiting = |world: &mut World| world.keys(Table::Queues, "a", 'o').len();
+    assert_eq!(waiting(world), 0);
+    world.route.generation = Era::after(1).start();
+    world.change_leader();
+    world.pass(1_000);
+    assert!((100..600).contains(&waiting(world)), "{}", waiting(world));
+    world.pass(4_000);
+    assert_eq!(waiting(world), targets.len());
 }

@@ -2,6 +2,7 @@
 //!
 //! A target whose snapshot is older than its source's lacks effects that the source has deleted. The next row between
 //! the two shows that, but there may never be one. So in each era, every space that has sent effects sends one more row.
+//! A plain reboot of all stores begins an era too, and there may be millions of pairs, so these rows only trickle.
 
 use tidewell_model::Name;
 use tidewell_model::era::Era;
@@ -9,8 +10,8 @@ use tidewell_model::era::Era;
 use crate::Context;
 use crate::shard::Shard;
 
-/// Each step may wake a space and its targets, so they are few.
-const STEPS_PER_TICK: usize = 2;
+/// In microseconds. A step may wake a space and its targets, and each inquiry reads and writes rows at both ends.
+const STEP_COST: u64 = 800;
 
 #[derive(Debug)]
 pub(in crate::shard) struct Inquiry {
@@ -25,7 +26,7 @@ impl Shard {
     /// The next leader repeats what fails.
     pub(in crate::shard) fn inquire(&mut self, context: &mut Context<'_>) {
         let era = Era::of(context.route.generation);
-        for _ in 0..STEPS_PER_TICK {
+        while context.admission.may_trickle(context.now.mono) {
             let Some(inquiry) = std::iter::from_fn(|| self.chores.inquiries.pop()).find(|it| it.era != era)
             else {
                 return self.chores.inquiries.shrink_to_fit();
@@ -35,6 +36,7 @@ impl Shard {
                 edit.quota().waive();
                 edit.life().inquire(inquiry.after.as_ref())
             });
+            context.admission.on_trickle(context.now.mono, STEP_COST);
             self.chores
                 .inquiries
                 .extend(after.flatten().map(|after| Inquiry { after: Some(after), ..inquiry }));
