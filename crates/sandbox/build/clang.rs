@@ -7,8 +7,8 @@ use std::{env, fs, thread};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::abi::{self, Call, Hold, Library, Place, StepKind, Tag};
-use crate::{libraries, patches, short_cuts};
+use crate::abi::{self, Call, Hold, Library, StepKind, Tag};
+use crate::{libraries, patches};
 
 const TOOLS: &str = "the sandbox is built with clang and wasi-libc; on Debian or Ubuntu run: \
     apt-get install clang-19 lld-19 wasi-libc libclang-rt-19-dev-wasm32";
@@ -16,7 +16,7 @@ const TOOLS: &str = "the sandbox is built with clang and wasi-libc; on Debian or
 const FLAGS: &[&str] = &[
     "--target=wasm32-wasi",
     "-O3",
-    "-DNDEBUG",
+    if cfg!(feature = "checked") { "-DCHECKED" } else { "-DNDEBUG" },
     "-D_GNU_SOURCE",
     "-D_WASI_EMULATED_SIGNAL",
     "-mmutable-globals",
@@ -32,7 +32,7 @@ pub fn build_guest(out: &Path) -> Result<Vec<u8>> {
     let engine = engine_sources(out)?;
     fs::write(out.join("abi.h"), header()?)?;
     fs::write(out.join("patched_quickjs.c"), patches::apply(fs::read_to_string(engine.join("quickjs.c"))?)?)?;
-    let regexp = patches::replace(fs::read_to_string(engine.join("libregexp.c"))?, short_cuts::REGEXP)?;
+    let regexp = patches::apply_to_patterns(fs::read_to_string(engine.join("libregexp.c"))?)?;
     fs::write(out.join("patched_libregexp.c"), regexp)?;
 
     let compile = |source: PathBuf, flags: &[&str]| {
@@ -93,17 +93,14 @@ fn header() -> Result<String> {
     for &kind in StepKind::ALL {
         writeln!(text, "#define Step{kind:?} {}", kind as u8)?;
     }
-    for &place in Place::ALL {
-        writeln!(text, "#define Place{place:?} {}", place as u8)?;
-    }
     for &hold in Hold::ALL {
         writeln!(text, "#define Hold{hold:?} {}", hold as u8)?;
     }
     writeln!(text, "#define STEP_BYTES {}", abi::STEP_BYTES)?;
-    writeln!(text, "#define MADE_TEXT_BYTES {}", abi::MADE_TEXT_BYTES)?;
+    writeln!(text, "#define MOST_SLOTS {}", abi::MOST_SLOTS)?;
+    writeln!(text, "#define MOST_PLACES {}", abi::MOST_PLACES)?;
     writeln!(text, "#define HEAT_ENTRIES {}", abi::HEAT_ENTRIES)?;
     writeln!(text, "#define STACK_BYTES {}", abi::STACK_BYTES)?;
-    writeln!(text, "#define STACK_SLACK {}", abi::STACK_SLACK)?;
     writeln!(text, "#define SHAPE_SLOTS {}", abi::SHAPE_SLOTS)?;
     writeln!(text, "#define VALUE_NESTING {}", abi::VALUE_NESTING)?;
     writeln!(text, "#define MODULE_NAME {:?}", abi::MODULE_NAME)?;

@@ -34,6 +34,9 @@ const ELEMENTS: &[(&str, &str)] = &[
     ("uint32_t idx = 0;    /* prevent warning */\n\n    sh = p->shape;", "opened(p); $0"),
 ];
 
+/// With its assertions the engine would keep lists of all that it allocates, of which `guest/fast/` knows nothing.
+const ASSERTIONS: &[(&str, &str)] = &[("#ifndef NDEBUG\n#define ENABLE_DUMPS", "#ifndef NDEBUG")];
+
 /// A member of a struct, and the members to put before it.
 const MEMBERS: &[(&str, &str)] = &[
     ("uint32_t *vars_htab;", "int indexed_vars, indexed_globals, indexed_closure;"),
@@ -56,7 +59,7 @@ const SEARCHES: &[(&str, &str)] = &[
 const NEARBY: usize = 300;
 
 /// `$0` in a replacement stands for the text that it replaces.
-pub fn replace(mut source: String, changes: &[(&str, &str)]) -> Result<String> {
+fn replace(mut source: String, changes: &[(&str, &str)]) -> Result<String> {
     for (old, new) in changes {
         let at = only_place(&source, old)?;
         source.replace_range(at..at + old.len(), &new.replace("$0", old));
@@ -68,8 +71,9 @@ pub fn apply(source: String) -> Result<String> {
     let mut source = corrections::ALL
         .iter()
         .copied()
-        .chain([CLOCK, GLOBALS, ELEMENTS, short_cuts::ENGINE, tiers::ENGINE])
+        .chain([CLOCK, GLOBALS, ELEMENTS, ASSERTIONS, short_cuts::ENGINE, tiers::ENGINE])
         .try_fold(source, replace)?;
+    source = charge_levels(source, tiers::NESTING)?;
     for (member, added) in MEMBERS {
         source.insert_str(only_place(&source, member)?, added);
     }
@@ -83,8 +87,20 @@ pub fn apply(source: String) -> Result<String> {
     short_cuts::REPLACED.iter().try_fold(source, |source, name| set_aside(source, name))
 }
 
-/// Gives a function's definition the prefix `engine_`, and leaves a declaration under its own name.
-fn set_aside(mut source: String, name: &str) -> Result<String> {
+pub fn apply_to_patterns(source: String) -> Result<String> {
+    charge_levels(replace(source, short_cuts::REGEXP)?, tiers::NESTING_IN_PATTERNS)
+}
+
+fn charge_levels(mut source: String, functions: &[(&str, u32)]) -> Result<String> {
+    for (name, cost) in functions {
+        let (.., brace) = definition_of(&source, name)?;
+        source.insert_str(brace + 1, &format!(" NEST({cost});"));
+    }
+    Ok(source)
+}
+
+/// Where it starts, where its name is, and where its body opens.
+fn definition_of(source: &str, name: &str) -> Result<(usize, usize, usize)> {
     let head = format!("{name}(");
     let definitions = source.match_indices(&head).filter_map(|(at, _)| {
         let (start, end) = (source[..at].rfind('\n')? + 1, at + source[at..].find(['{', ';'])?);
@@ -92,9 +108,15 @@ fn set_aside(mut source: String, name: &str) -> Result<String> {
             source[..at].ends_with([' ', '*']) && source[start..].starts_with(char::is_alphabetic);
         (is_whole_name && source[end..].starts_with('{')).then_some((start, at, end))
     });
-    let [(start, at, end)] = Vec::from_iter(definitions)[..] else {
+    let [definition] = Vec::from_iter(definitions)[..] else {
         bail!("the engine does not define {name} once")
     };
+    Ok(definition)
+}
+
+/// Gives a function's definition the prefix `engine_`, and leaves a declaration under its own name.
+fn set_aside(mut source: String, name: &str) -> Result<String> {
+    let (start, at, end) = definition_of(&source, name)?;
     let kind = source[start..at].replace("static ", "").replace("no_inline ", "").replace("inline ", "");
     let heads = format!(
         "{};\nstatic __attribute__((noinline, unused)) {kind}engine_",

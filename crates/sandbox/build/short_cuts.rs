@@ -30,7 +30,6 @@ pub const REPLACED: &[&str] = &[
     "js_new_string8_len",
     "js_string_concat",
     "js_compile_regexp",
-    "JS_EvalObject",
     "JS_TryGetPropertyInt64",
     "js_array_cmp_generic",
     "JS_IsInstanceOf",
@@ -57,7 +56,7 @@ pub const ENGINE: &[(&str, &str)] = &[
     (
         "ret_val = JS_CallInternal(ctx, call_argv[-1], call_argv[-2],\n",
         "if (JS_IsObject(call_argv[-1]) && JS_VALUE_GET_OBJ(call_argv[-1])->class_id == JS_CLASS_C_FUNCTION)
-            ret_val = call_uncompiled(call_argv[-1], call_argv[-2], JS_UNDEFINED, call_argc, call_argv);
+            ret_val = call_uncompiled(call_argv[-1], call_argv[-2], JS_UNDEFINED, call_argc, call_argv, 0);
         else $0",
     ),
     // With a second way into the interpreter's loop, WebAssembly needs another loop and another dispatch around it.
@@ -129,7 +128,7 @@ pub const ENGINE: &[(&str, &str)] = &[
         static inline int ascii_prefix(const uint8_t *, int);
         static bool has_flags(JSValueConst, JSValueConst);
         static JSValue iso_date(JSContext *, const int *);
-        static JSValue call_uncompiled(JSValueConst, JSValueConst, JSValueConst, int, JSValueConst *);
+        static JSValue call_uncompiled(JSValueConst, JSValueConst, JSValueConst, int, JSValueConst *, uint64_t);
         static inline bool find_string_method(JSAtom, JSValue *);
         static JSValue stringify_plainly(JSValueConst), parse_plainly(const char *, size_t);
         $0",

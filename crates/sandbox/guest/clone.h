@@ -9,6 +9,7 @@ static JSValue clone_member(JSValueConst member, JSValueConst clone, JSValueCons
     if (!is_array && !(object && object->class_id == JS_CLASS_OBJECT &&
                        object->shape->proto == JS_VALUE_GET_OBJ(ctx->class_proto[JS_CLASS_OBJECT])))
         return JS_Call(ctx, clone, JS_UNDEFINED, 2, (JSValueConst[]){member, copies});
+    NEST(128);
     if (js_check_stack_overflow(rt, 0)) return JS_ThrowStackOverflow(ctx);
     JSValue copy = js_map_get(ctx, copies, 1, &member, 0);
     if (!JS_IsUndefined(copy)) return copy;

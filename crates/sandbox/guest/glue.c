@@ -40,6 +40,7 @@ static JSValue make_unopened(uint32_t view);
 // The common cases of the engine's operations. Most stand in for a function that build/short_cuts.rs has renamed, and
 // leave the other cases to that.
 #define INLINE static inline __attribute__((always_inline))
+#include "checked.h"
 #include "fast/heap.h"
 #include "fast/objects.h"
 #include "fast/values.h"
@@ -246,6 +247,7 @@ EXPORT(initialize) {
     make_characters();
     define_unopened();
     define_last_match();
+    define_census();
 
     JSValue natives[] = {JS_NewCFunction(ctx, bind_call, "host", 1), JS_NewCFunction(ctx, encode_utf8, "utf8", 1),
                          JS_NewCFunction(ctx, copy_properties, "copyProperties", 4),
@@ -315,7 +317,6 @@ EXPORT(load) {
 }
 
 #include "hot/install.h"
-#include "hot/made.h"
 
 // Calls the function that the host names as `[section, key, payload]`. Nothing here is freed: the reset does that.
 static JSValue call_entry(JSValue named) {

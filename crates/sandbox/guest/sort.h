@@ -134,6 +134,7 @@ static void settle_runs(Sorter *sorter, bool is_end) {
 }
 
 static void sort_slots(ValueSlot *items, int count, struct array_sort_context *order) {
+    NEST(128);
     // Runs of this length are a power of two in number, or just fewer.
     int shortest = count;
     for (int shift = 0; count >> shift >= 64; shift++) shortest = (shortest + 1) / 2;
@@ -155,6 +156,7 @@ static void sort_slots(ValueSlot *items, int count, struct array_sort_context *o
 
 // Both start with the same items.
 static void sort_by_halves(JSValue *target, JSValue *source, int count, struct array_sort_context *order) {
+    NEST(32);
     if (count < 2) return;
     int middle = count / 2;
     sort_by_halves(source, target, middle, order);

@@ -168,6 +168,7 @@ static int put_primitive(JSValueConst value) {
 static int put_object(JSValueConst value, const Parent *parent) {
     Parent self = {opened(JS_VALUE_GET_OBJ(value)), parent, parent ? parent->depth + 1 : 1};
     JSClassID class = self.object->class_id;
+    NEST(128);
     switch (class) {
     case JS_CLASS_OBJECT:
     case JS_CLASS_ARRAY: break;

@@ -13,13 +13,12 @@ pub const MARK_WINDOW: u32 = 48;
 /// The card table lies at address 0, with one byte for each card of the largest memory.
 pub const CARD_TABLE_BYTES: usize = MAX_MEMORY_BYTES >> CARD_SHIFT;
 /// Room for the C stack, which follows the card table and grows down towards it.
-pub const STACK_BYTES: usize = 3 << 19;
-/// The part of that which the engine does not count on. See `guest/hot/depth.h`.
-pub const STACK_SLACK: usize = 1 << 19;
+/// It is far more than `guest/hot/depth.h` allows by its own count.
+pub const STACK_BYTES: usize = 3 << 20;
 /// The card table, the stack, the initialised engine, and enough heap for a small run.
-pub const INITIAL_MEMORY_BYTES: usize = 7 << 19;
+pub const INITIAL_MEMORY_BYTES: usize = 81 << 16;
 /// The engine's share and a run's.
-pub const MAX_MEMORY_BYTES: usize = 68 << 20;
+pub const MAX_MEMORY_BYTES: usize = 72 << 20;
 /// How many lists of keys a tape can refer back to.
 pub const SHAPE_SLOTS: usize = 64;
 pub const VALUE_NESTING: usize = 64;
@@ -28,8 +27,11 @@ pub const MODULE_NAME: &str = "program.js";
 
 /// How many functions one run can count heat for.
 pub const HEAT_ENTRIES: usize = 1024;
-/// Code that is made from a longer text is not kept.
-pub const MADE_TEXT_BYTES: usize = 16 << 10;
+/// The most parameters and variables that a compiled function has, and the most operands that it holds at once.
+pub const MOST_SLOTS: u32 = 1024;
+pub const MOST_PLACES: u32 = 60;
+// Sets of operands are passed as bits.
+const _: () = assert!(MOST_PLACES < u64::BITS);
 pub const STEP_BYTES: usize = 32;
 /// Starts the names under which the guest exports its stencils.
 pub const STENCIL: &str = "stencil ";
@@ -126,7 +128,6 @@ numbered! {
         Loaded,
         Library,
         Steps,
-        Made,
         // The course of a run.
         Begin,
         Return,
@@ -191,11 +192,12 @@ numbered! {
 numbered! {
     /// The guest describes a hot function in steps, which work on a stack of operands and on a frame of slots.
     StepKind {
-        /// Starts one. `detail` is its frame's size, and `operand` the slots' count and offset. The steps up to `Body`
-        /// are taken when it returns. It has a stencil if its bytecode may lie anywhere, which gives that address.
+        /// Starts one. `detail` is its frame's size, `operand` the slots' count and offset, `keeps` the room for
+        /// operands, and `target` its address. The steps up to `Body` are taken when it returns.
         Function,
         Body,
-        /// Starts a regular expression, whose other steps are labels and stencils. `detail` is the kind of its text.
+        /// Starts a regular expression, whose other steps are labels and stencils. `detail` is the kind of its text,
+        /// and `target` its address.
         Pattern,
         /// The target of the jumps with the same `detail`.
         Label,
@@ -209,6 +211,8 @@ numbered! {
         Constant,
         /// Pushes the slot `detail`. A stencil checks that it has been declared.
         Get,
+        /// Gives a slot its first value. Until then it holds whatever was on the stack.
+        Init,
         Put,
         Undeclare,
         Release,
@@ -216,7 +220,8 @@ numbered! {
         Shuffle,
         /// Pastes a stencil. It finds the operands in memory that are more than its parameters.
         Apply,
-        /// The same, for a stencil that passes its operands on to other code.
+        /// The same, for a stencil that passes its operands on to other code. That may replace those that have a count,
+        /// and the stencil's operand has a bit for each of them.
         Call,
         /// Pastes a stencil that works on the whole stack in memory, and leaves `keeps` operands there.
         InMemory,
@@ -256,6 +261,8 @@ numbered! {
         NewTarget,
         ArgumentCount,
         Arguments,
+        /// A bit for each argument whose count the caller does not need.
+        Spare,
         /// Goes on with the exception that has been thrown.
         Fail,
         /// Returns a value at once.
@@ -274,15 +281,5 @@ numbered! {
         Choice,
         Jump,
         Answer,
-    }
-}
-
-numbered! {
-    /// What a step's number stands for.
-    Place {
-        Itself,
-        /// An offset from the function's bytecode, for its address or for what is stored there.
-        Address,
-        Stored,
     }
 }

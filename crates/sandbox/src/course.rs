@@ -96,13 +96,18 @@ impl Modules {
         Some(self.get(hash)?.prepared)
     }
 
-    /// Returns whether there is room for its code. That of one module must not push out all others.
-    pub fn replace_image(&self, code: &Code, image: Image) -> bool {
-        let fits = image.code_bytes() <= self.bytes / 8 && image.byte_len() <= self.bytes / 2;
-        if fits {
-            self.keep(code, Prepared::Resident(Arc::new(image)));
-        }
-        fits
+    /// How much more machine code the image may have, since one module must not push out all others.
+    pub fn room_for_code(&self, image: &Image) -> Option<usize> {
+        (self.bytes / 8).checked_sub(image.code_bytes()).filter(|_| image.byte_len() <= self.bytes / 2)
+    }
+
+    pub fn replace_image(&self, code: &Code, image: Image) {
+        self.keep(code, Prepared::Resident(Arc::new(image)));
+    }
+
+    pub fn forget(&self, hash: &CodeHash) {
+        self.small.remove(hash);
+        self.large.remove(hash);
     }
 
     fn keep(&self, code: &Code, prepared: Prepared) {
@@ -174,7 +179,7 @@ async fn index_each(pool: &Pool, job: &Job, name: &Name, ids: &[DocId], mailbox:
 }
 
 /// Gives a machine in which the job's module has been evaluated, and the way to bring that about again.
-async fn load(
+pub async fn load(
     pool: &Pool,
     mut job: Job,
     mailbox: Arc<Mailbox>,

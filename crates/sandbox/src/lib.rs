@@ -44,6 +44,8 @@ const _: () = assert!(abi::INITIAL_MEMORY_BYTES + limits::RUN_MEMORY_BYTES <= ab
 
 /// Each takes 4 GiB of address space and about seven mappings, of which Linux gives a process 65,530.
 const MAX_MACHINES: usize = 4_096;
+/// Each takes two more.
+const MAX_PIECES: usize = 8_192;
 
 #[derive(Clone)]
 pub struct Config {
@@ -57,6 +59,8 @@ pub struct Config {
     /// No run starts while those that are paused hold more memory than this.
     pub paused_bytes: usize,
     pub compiling: Compiling,
+    /// How many pieces of machine code are kept. A module gets one each time that more of it is hot.
+    pub pieces_of_code: usize,
 }
 
 impl Config {
@@ -67,6 +71,7 @@ impl Config {
             code_cache_bytes: 128 << 20,
             paused_bytes: 256 << 20,
             compiling: Compiling::WhenHot,
+            pieces_of_code: MAX_PIECES,
         }
     }
 
@@ -112,7 +117,13 @@ impl Sandbox {
 
     /// Frees the machines that runners have kept from a backlog. They are made again as they are needed.
     pub fn drop_spare_machines(&self) {
-        let pools = Vec::from_iter(self.0.pools.lock().iter().filter_map(Weak::upgrade));
+        self.0.drop_spare_machines();
+    }
+}
+
+impl Shared {
+    fn drop_spare_machines(&self) {
+        let pools = Vec::from_iter(self.pools.lock().iter().filter_map(Weak::upgrade));
         pools.iter().for_each(|pool| pool.drop_spares());
     }
 }

@@ -70,6 +70,11 @@ pub const LOOP_HEADS: &[(&str, &str)] = &[
 ];
 
 pub const VALUES: &[(&str, &str)] = &[
+    // An array whose length is read-only gets no element in its spare room.
+    (
+        "if (likely(new_len <= p->u.array.u1.size)) {\n                                    p->u.array.u.values[idx] = val;",
+        "if (get_shape_prop(p->shape)->flags & JS_PROP_WRITABLE) $0",
+    ),
     // Of a negative BigInt and a negative number, the one with the greater exponent is the lesser.
     ("if (f != e) {\n            if (f < e)", "if (f != e) { if ((f < e) != a_sign)"),
     // Spreading a string into an object gives its characters.

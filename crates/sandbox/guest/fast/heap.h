@@ -41,6 +41,8 @@ INLINE void *take_block(size_t size) {
 INLINE void give_block(void *data) {
     if (!data) return;
     JSMallocBlockHeader *block = js_rc(data);
+    note_bytes_held();
+    if (block->u.block_idx != JS_ARENA_FREE_NIL) poison(data, arena_block_sizes[block->block_size_idx] - sizeof *block);
     if (unlikely(block->u.block_idx != IN_NURSERY)) return engine_js_free_rt(rt, data);
     JSMallocBlockHeader **freed = &nursery.freed[block->block_size_idx];
     NEXT_FREED(block) = *freed;

@@ -5,6 +5,7 @@
 #define SHAPES_BUILT_UNKEPT 64
 #define SHAPES_KEPT 2048
 #define KEPT_SHAPE_KEYS 16
+#define KEPT_KEY_LENGTH 64
 // Freeing recurses this deep, and leaves the rest to the engine's queue.
 #define FREED_AT_ONCE 6
 
@@ -27,9 +28,17 @@ static void start_keeping_shapes(void) { mark_loaded_objects(), shapes_to_build 
 // A shape that is shared never changes, so one that is kept can be known by its address.
 static void keep_for_good(JSShape *shape) { js_dup_shape(shape)->is_kept = true; }
 
+// A shape holds its keys too. A long one takes memory, and a symbol can hold any amount through a WeakMap.
+static bool is_light(JSAtom key) {
+    return __JS_AtomIsTaggedInt(key) || __JS_AtomIsConst(key) ||
+        (rt->atom_array[key]->len <= KEPT_KEY_LENGTH && JS_AtomGetKind(ctx, key) != JS_ATOM_KIND_SYMBOL);
+}
+
 static void keep_shape(JSShape *shape) {
     if (shape->is_kept || shapes_to_build == 0 || !shape->is_hashed || shape->prop_count > KEPT_SHAPE_KEYS) return;
     if (shape->proto && !shape->proto->is_from_load) return;
+    for (int i = 0; i < shape->prop_count; i++)
+        if (!is_light(get_shape_prop(shape)[i].atom)) return;
     if (--shapes_to_build < SHAPES_KEPT) keep_for_good(shape);
 }
 

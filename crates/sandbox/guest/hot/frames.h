@@ -6,9 +6,6 @@ __attribute__((used)) struct { uint32_t count; struct { const void *code; uint32
 // The entry of all that is not to be counted. The host skips it.
 #define UNCOUNTED 1
 
-// In a machine that describes code for the host, and runs none.
-static bool is_describing;
-
 static void start_counting_heat(void) { heat.count = UNCOUNTED + 1; }
 
 static no_inline uint16_t first_heat(const void *code) {
@@ -23,6 +20,12 @@ static inline void add_heat(JSFunctionBytecode *function) {
     heat.entries[function->heat_entry].heat++;
 }
 
+// A function that assigns to a parameter frees the argument there and then, if its caller has no more use for it. The
+// last parameter of compiled code has a bit for each such argument, of which the highest stands for all further ones.
+#define ALL_SPARE UINT64_MAX
+
+INLINE bool is_spare(uint64_t spare, int index) { return spare >> min_int(index, 63) & 1; }
+
 INLINE Compiled *compiled_code_of(JSValueConst function) {
     JSObject *object = JS_VALUE_GET_OBJ(function);
     return JS_IsObject(function) && object->class_id == JS_CLASS_BYTECODE_FUNCTION ? object->u.func.function_bytecode->compiled : NULL;
@@ -36,7 +39,7 @@ static no_inline JSValue interpret(JSContext *realm, JSValueConst function, JSVa
 static inline JSValue JS_CallInternal(JSContext *realm, JSValueConst function, JSValueConst this, JSValueConst new_target,
                                       int count, JSValueConst *arguments, int flags) {
     Compiled *code = compiled_code_of(function);
-    if (code) return code(function, this, new_target, count, arguments);
+    if (code) return code(function, this, new_target, count, arguments, flags & JS_CALL_FLAG_COPY_ARGV ? 0 : ALL_SPARE);
     return interpret(realm, function, this, new_target, count, arguments, flags);
 }
 
@@ -48,16 +51,36 @@ static JSValue lend(JSValue value) {
     return value;
 }
 
-// No loan lasts through a call. What is called may need the memory.
+// No loan lasts into the interpreter, a built-in, a loop's next turn or the caller. Those may need the memory.
 INLINE void end_loan(void) {
     if (unlikely(lent)) set_value(ctx, &lent, 0);
 }
 
-// What compiled code calls in place of a function that has none. It only lends its arguments.
-static no_inline JSValue call_uncompiled(JSValueConst function, JSValueConst this, JSValueConst new_target, int count, JSValueConst *arguments) {
+// The interpreter needs all of a call's arguments to be spare, or none. So the others get a count for that long.
+INLINE void count_others(int count, JSValueConst *arguments, uint64_t spare) {
+    for (int i = 0; i < count; i++)
+        if (!is_spare(spare, i)) js_dup(arguments[i]);
+}
+
+INLINE void release_others(int count, JSValueConst *arguments, uint64_t spare) {
+    for (int i = 0; i < count; i++)
+        if (!is_spare(spare, i)) release(arguments[i]);
+}
+
+static no_inline JSValue call_interpreted(JSValueConst function, JSValueConst this, JSValueConst new_target, int count, JSValueConst *arguments, uint64_t spare) {
+    int flags = JS_IsUndefined(new_target) ? 0 : JS_CALL_FLAG_CONSTRUCTOR;
+    // Such arguments may lie anywhere, and must stay as they are.
+    if (!spare) return interpret(ctx, function, this, new_target, count, arguments, flags | JS_CALL_FLAG_COPY_ARGV);
+    count_others(count, arguments, spare);
+    JSValue result = interpret(ctx, function, this, new_target, count, arguments, flags);
+    return release_others(count, arguments, spare), result;
+}
+
+// What compiled code calls in place of a function that has none.
+static no_inline JSValue call_uncompiled(JSValueConst function, JSValueConst this, JSValueConst new_target, int count, JSValueConst *arguments, uint64_t spare) {
     end_loan();
     if (!JS_IsObject(function) || JS_VALUE_GET_OBJ(function)->class_id != JS_CLASS_C_FUNCTION)
-        return interpret(ctx, function, this, new_target, count, arguments, JS_CALL_FLAG_COPY_ARGV);
+        return call_interpreted(function, this, new_target, count, arguments, spare);
     return call_built_in(function, this, count, arguments);
 }
 
@@ -67,6 +90,7 @@ INLINE Frame *running_frame(void) { return (Frame *)rt->current_stack_frame; }
 
 // The interpreter goes on from the frame's instruction and top, and ends the call.
 static no_inline JSValue finish_call(Frame *frame, int flags) {
+    end_loan();
     for (uint32_t lent = frame->lent_slots; lent; lent &= lent - 1) js_dup(frame->slots[ctz32(lent)]);
     return interpret(ctx, JS_MKPTR(JS_TAG_INT, frame), JS_UNDEFINED, JS_UNDEFINED, 0, NULL, flags);
 }
@@ -91,6 +115,7 @@ static no_inline JSValue hand_over(uint8_t *instruction, JSValue *top) {
 static no_inline JSValue interpret_one(uint8_t *instruction, JSValue *top) {
     Frame *frame = running_frame();
     frame->engine.cur_pc = instruction, frame->engine.cur_sp = top;
+    end_loan();
     JSValue outcome = interpreter(true, ctx, JS_MKPTR(JS_TAG_INT, frame), JS_UNDEFINED, JS_UNDEFINED, 0, NULL, FRAME_IS_GIVEN);
     return JS_IsException(outcome) ? finish_call(frame, FRAME_IS_GIVEN | STARTS_BY_THROWING) : JS_UNINITIALIZED;
 }

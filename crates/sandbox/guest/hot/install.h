@@ -1,6 +1,6 @@
 // Prepares an evaluated module for compiled code. The host gives the first free place of the table of functions, and
 // then the addresses at which it has seen heat, hottest first. Those count that are a function's or a regular
-// expression's in this memory too.
+// expression's in this memory too. They are counted no longer, and with the place 0 that is all.
 
 #define STEPS_AT_ONCE 256
 #define BYTECODE_BUDGET (160 * 1024)
@@ -26,18 +26,20 @@ EXPORT(describe_hot) {
         JSFunctionBytecode *function = function_at(input[i]);
         Tier *tier = (Tier *)input[i];
         const uint8_t *code = function ? NULL : pattern_with(tier);
-        if (function) {
+        // A tier has 16 bits for its place.
+        bool has_place = place > 0 && place <= UINT16_MAX;
+        if (function && function->heat_entry != UNCOUNTED) {
             function->heat_entry = UNCOUNTED;
-            if (function->compiled || !can_compile(function) || function->byte_code_len > budget) continue;
+            if (!has_place || !can_compile(function) || function->byte_code_len > budget) continue;
             budget -= function->byte_code_len;
-            describe_function(function, NULL);
+            describe_function(function);
             function->compiled = (Compiled *)place++;
-        } else if (code) {
+        } else if (code && tier->heat_entry != UNCOUNTED) {
             Pattern pattern = pattern_of(code, tier != tier_of(code, false));
             tier->heat_entry = UNCOUNTED;
-            if (tier->compiled || cost_of(&pattern) > budget / INSTRUCTION_BYTES) continue;
+            if (!has_place || cost_of(&pattern) > budget / INSTRUCTION_BYTES) continue;
             budget -= cost_of(&pattern) * INSTRUCTION_BYTES;
-            describe_pattern(&pattern);
+            describe_pattern(&pattern, tier);
             tier->compiled = place++;
         }
     }

@@ -181,9 +181,12 @@ OPERATION JSValue make_closure(JSValue code) {
     return js_closure(ctx, js_dup(code), JS_VALUE_GET_OBJ(frame->cur_func)->u.func.var_refs, frame);
 }
 
-OPERATION JSValue construct(JSValue function, JSValue new_target, int count, JSValue *arguments) {
+OPERATION JSValue construct(JSValue function, JSValue new_target, int count, JSValue *arguments, uint64_t spare) {
     end_loan();
-    return JS_CallConstructorInternal(ctx, function, new_target, count, arguments, JS_CALL_FLAG_COPY_ARGV);
+    if (!spare) return JS_CallConstructorInternal(ctx, function, new_target, count, arguments, JS_CALL_FLAG_COPY_ARGV);
+    count_others(count, arguments, spare);
+    JSValue result = JS_CallConstructorInternal(ctx, function, new_target, count, arguments, 0);
+    return release_others(count, arguments, spare), result;
 }
 
 // The end of `for (… of array)`. Nothing else has that iterator.
@@ -210,5 +213,7 @@ OPERATION void throw_uninitialized(uint8_t *next) {
 }
 
 OPERATION JSValue throw_overflow(void) { return JS_ThrowStackOverflow(ctx); }
+
+OPERATION void return_loan(void) { end_loan(); }
 
 OPERATION void free_unused(JSValue value) { free_held(value, 0); }

@@ -188,9 +188,9 @@ static int cost_of(const Pattern *it) {
     return it->end - it->code <= MOST_PATTERN_BYTES && count <= MOST_PATTERN_INSTRUCTIONS ? count : INT_MAX;
 }
 
-static void describe_pattern(Pattern *it) {
+static void describe_pattern(Pattern *it, const Tier *tier) {
     int flags = lre_get_flags(it->code - RE_HEADER_LEN);
-    put_step((Step){.kind = StepPattern, .detail = it->width});
+    put_step((Step){.kind = StepPattern, .detail = it->width, .target = (uintptr_t)tier});
     MATCH(begin_match, .choice = NO_MATCH);
     const uint8_t *at = past_needless_search(it->code, flags);
     if (at == it->code && !(flags & LRE_FLAG_STICKY)) {

@@ -13,6 +13,7 @@ HOLE(This) JSValue receiver(void);
 HOLE(NewTarget) JSValue new_target(void);
 HOLE(ArgumentCount) int argument_count(void);
 HOLE(Arguments) JSValue *argument_list(void);
+HOLE(Spare) uint64_t spare_arguments(void);
 HOLE(Fail) _Noreturn void fail(void);
 HOLE(Leave) _Noreturn void leave(JSValue);
 
@@ -39,14 +40,12 @@ INLINE void replace(JSValue *place, JSValue value) {
 }
 
 // The host itself uses these.
-STENCIL(JSValue, like_a_function)(JSValue function, JSValue this, JSValue new_target, int count, JSValue *arguments) { return this; }
+STENCIL(JSValue, like_a_function)(JSValue function, JSValue this, JSValue new_target, int count, JSValue *arguments, uint64_t spare) { return this; }
 STENCIL(void, count)(JSValue value) { js_dup(value); }
 STENCIL(void, drop)(JSValue value) { drop(value); }
 STENCIL(JSValue, unwind)(uint64_t owned) { return unwind(owned); }
-STENCIL(JSValue, decline)(void) {
-    int flags = JS_CALL_FLAG_COPY_ARGV | (JS_IsUndefined(new_target()) ? 0 : JS_CALL_FLAG_CONSTRUCTOR);
-    return interpret(ctx, callee(), receiver(), new_target(), argument_count(), argument_list(), flags);
-}
+STENCIL(JSValue, decline)(void) { return call_interpreted(callee(), receiver(), new_target(), argument_count(), argument_list(), spare_arguments()); }
+STENCIL(void, end_loan)(void) { if (lent) { RARELY return_loan(); } }
 
 // Entering and leaving.
 
@@ -54,13 +53,15 @@ typedef union {
     struct { uint32_t lent_slots, arguments : 12, references : 12, is_strict : 1; };
     uint64_t operand;
 } Layout;
+_Static_assert(MOST_SLOTS < 1 << 12, "a layout has room for its counts");
 
 STENCIL(void, enter)(void) {
     Layout layout = {.operand = operand()};
     Frame *own = frame();
     JSStackFrame *caller = rt->current_stack_frame;
     uint32_t depth = depth_after(caller, detail());
-    if (is_too_deep(rt, depth) || (uintptr_t)own < rt->stack_limit) { RARELY leave(throw_overflow()); }
+    if (is_too_deep(depth) || (uintptr_t)own < rt->stack_limit) { RARELY leave(throw_overflow()); }
+    poison(own, offsetof(Frame, slots) + detail() - FRAME_COST);
     own->engine.prev_frame = caller, own->engine.cur_func = callee(), own->engine.depth = depth, own->engine.cur_pc = NULL;
     own->engine.arg_buf = own->slots, own->engine.var_buf = own->slots + layout.arguments;
     own->engine.var_ref_count = layout.references, own->engine.is_strict_mode = layout.is_strict;
@@ -74,12 +75,6 @@ STENCIL(void, allow_closures)(void) {
     own->engine.var_refs = (JSVarRef **)(own->slots + detail()), own->engine.cur_gc_obj = NULL;
 }
 
-// For a function that a run has made. See made.h.
-STENCIL(uint8_t *, bytecode)(void) { return JS_VALUE_GET_OBJ(callee())->u.func.function_bytecode->byte_code_buf; }
-STENCIL(void, check_secret)(void) { if (JS_VALUE_GET_OBJ(callee())->u.func.function_bytecode->secret != operand()) __builtin_trap(); }
-STENCIL(JSValue, constant)(void) { return operand(); }
-STENCIL(JSValue, name)(void) { return JS_MKPTR(JS_TAG_STRING, rt->atom_array[detail()]); }
-
 STENCIL(void, clear_word)(void) { *(uint32_t *)((char *)frame() + detail()) = 0; }
 
 STENCIL(void, keep_call)(void) {
@@ -90,6 +85,12 @@ STENCIL(void, keep_call)(void) {
 STENCIL(JSValue, argument)(void) {
     uint32_t index = detail();
     return index < argument_count() ? argument_list()[index] : JS_UNDEFINED;
+}
+
+// Leaves an argument to its slot, which has a count of its own. The operand is the number of parameters. The
+// interpreter copies the arguments if there are fewer, and frees none.
+STENCIL(void, take_argument)(void) {
+    if (argument_count() >= (int)operand() && is_spare(spare_arguments(), detail())) replace(argument_list() + detail(), JS_UNDEFINED);
 }
 
 STENCIL(void, close_variables)(void) { close_variables(); }
@@ -258,7 +259,7 @@ STENCIL(JSValue, closure)(void) { return unless_thrown(make_closure(operand()));
 
 INLINE JSValue call(JSValue function, JSValue this) {
     frame()->engine.cur_pc = next();
-    return unless_thrown((compiled_code_of(function) ?: call_uncompiled)(function, this, JS_UNDEFINED, detail(), top() - detail()));
+    return unless_thrown((compiled_code_of(function) ?: call_uncompiled)(function, this, JS_UNDEFINED, detail(), top() - detail(), operand()));
 }
 
 STENCIL(JSValue, call)(JSValue function) { return call(function, JS_UNDEFINED); }
@@ -277,7 +278,7 @@ FRAMELESS_CALL(IsArray) FRAMELESS_CALL(IsInteger) FRAMELESS_CALL(Floor)
 
 STENCIL(JSValue, construct)(JSValue function, JSValue target) {
     frame()->engine.cur_pc = next();
-    return unless_thrown(construct(function, target, detail(), top() - detail()));
+    return unless_thrown(construct(function, target, detail(), top() - detail(), operand()));
 }
 
 // Operators.

@@ -1,13 +1,12 @@
 // Describes a function's bytecode to the host, as steps that name stencils. `abi::StepKind` says what each kind means.
 
-// The host has a bit for each place of the stack.
-#define MOST_PLACES 60
-#define MOST_SLOTS 1024
 #define MOST_BYTECODE (12 * 1024)
 #define MOST_KEYS 64
+// The steps of an instruction hold this many operands more than it does itself.
+#define EXTRA_PLACES 1
 
 typedef struct {
-    uint8_t kind, pops, keeps, takes, result, has_effects, detail_is, operand_is;
+    uint8_t kind, pops, keeps, takes, result, has_effects;
     const void *stencil;
     uint32_t detail;
     union { const uint8_t *next; uint32_t choice; };
@@ -45,16 +44,15 @@ typedef struct {
     uint32_t lent_slots;
     // The name of the method at each place of the stack, as far as is known.
     JSAtom methods[MOST_PLACES];
-    // If a run makes the function, its start. Its names and constants are then read from where they lie.
-    uint8_t *origin;
+    // Whether the interpreter may want the call's own arguments, and the last instruction that reads their list.
+    bool keeps_call;
+    uint8_t *reads_arguments;
 } Outline;
 
-#define STEP(step_kind, ...) put_step((Step){.kind = Step##step_kind, .next = FROM_ORIGIN(it->next), __VA_ARGS__})
+#define STEP(step_kind, ...) put_step((Step){.kind = Step##step_kind, .next = it->next, __VA_ARGS__})
 #define APPLY(name, operands, gives, ...) STEP(Apply, .stencil = stencil_##name, .pops = operands, .result = Hold##gives, __VA_ARGS__)
 #define EFFECTS .has_effects = true
-#define FROM_ORIGIN(place) ((uint8_t *)(place) - (uintptr_t)it->origin)
-#define NAME(at) .detail = it->origin ? (uintptr_t)FROM_ORIGIN(at + 1) : get_u32(at + 1), .detail_is = it->origin ? PlaceStored : PlaceItself
-#define CONSTANT(place) .operand = it->origin ? (uintptr_t)FROM_ORIGIN(place) : *(place), .operand_is = it->origin ? PlaceStored : PlaceItself
+#define NAME(at) .detail = get_u32(at + 1)
 
 INLINE uint8_t *after(uint8_t *instruction) { return instruction + short_opcode_info(*instruction).size; }
 
@@ -115,9 +113,11 @@ static void get_slot(Outline *it, int slot, bool is_checked) {
     STEP(Get, .detail = slot, .result = can_change && !is_lent(it, slot) ? HoldLent : HoldStable, .stencil = is_checked ? stencil_check : NULL);
 }
 
-static void put_slot(Outline *it, int slot) {
-    STEP(Put, .detail = slot, .result = is_lent(it, slot) ? HoldStable : HoldOwned, .has_effects = it->is_shared[slot]);
+static void store_slot(Outline *it, int slot, int kind) {
+    put_step((Step){.kind = kind, .detail = slot, .result = is_lent(it, slot) ? HoldStable : HoldOwned, .has_effects = it->is_shared[slot]});
 }
+
+static void put_slot(Outline *it, int slot) { store_slot(it, slot, StepPut); }
 
 static void get_outer(Outline *it, int index, bool is_checked) {
     if (it->function->closure_var[index].is_const) APPLY(get_outer, 0, Stable, .detail = index);
@@ -191,8 +191,6 @@ static JSShape *shape_of_literal(Outline *it) {
         fields[count - 1] = at - code;
     }
     JSShape *shape = find_shape(prototype, keys, count, hash);
-    // What is described for a run to make must leave no shape behind.
-    if (it->origin && !(shape && shape->is_kept)) return empty_shape;
     for (int i = 0; i < count; i++) it->field_numbers[fields[i]] = i + 1;
     shape = shape ?: make_shape(prototype, keys, count, hash);
     shape->is_kept = true;
@@ -237,8 +235,7 @@ static bool describe_test(Outline *it, int keeps) {
 static void describe_in_memory(Outline *it, const void *stencil, int detail) {
     size_t next = it->next - it->function->byte_code_buf;
     bool goes_on = stencil != stencil_hand_over && *it->at != OP_throw && *it->at != OP_throw_error;
-    STEP(InMemory, .stencil = stencil, .detail = detail, .operand = (uintptr_t)FROM_ORIGIN(it->at), .operand_is = PlaceAddress,
-         .keeps = goes_on ? it->heights[next] : 0);
+    STEP(InMemory, .stencil = stencil, .detail = detail, .operand = (uintptr_t)it->at, .keeps = goes_on ? it->heights[next] : 0);
     if (!goes_on) STEP(Unreachable);
 }
 
@@ -254,7 +251,7 @@ static void describe_method(Outline *it, JSAtom key) {
     JSValue global = it->previous && *it->previous == OP_get_var ? peek_property(JS_VALUE_GET_OBJ(ctx->global_obj), get_u32(it->previous + 1)) : JS_NULL;
     uint64_t of_global = JS_IsObject(global) ? place_of(global, key) : 0;
     if (of_global) return APPLY(get_static_method, 1, Lent, .keeps = 1, NAME(it->at), .operand = of_global, EFFECTS);
-    bool is_their_own = key == JS_ATOM_length || __JS_AtomIsTaggedInt(key) || it->origin && !__JS_AtomIsConst(key);
+    bool is_their_own = key == JS_ATOM_length || __JS_AtomIsTaggedInt(key);
     uint64_t of_strings = is_their_own ? 0 : place_of(ctx->class_proto[JS_CLASS_STRING], key);
     uint64_t of_arrays = is_their_own ? 0 : place_of(ctx->class_proto[JS_CLASS_ARRAY], key);
     STEP(Apply, .stencil = of_strings ? stencil_get_string_method : of_arrays ? stencil_get_array_method : stencil_get_field,
@@ -287,12 +284,6 @@ static bool describe_instruction(Outline *it) {
         return true;
     }
     JSValue constant = constant_of(it, at);
-    if (it->origin && JS_VALUE_HAS_REF_COUNT(constant) && op != OP_push_empty_string) {
-        if (op != OP_push_atom_value) APPLY(constant, 0, Stable, CONSTANT(pooled_by(it, at)));
-        else if (__JS_AtomIsTaggedInt(get_u32(at + 1))) describe_in_memory(it, stencil_interpret, 0);
-        else APPLY(name, 0, Stable, NAME(at));
-        return false;
-    }
     if (!JS_IsException(constant)) return STEP(Constant, .operand = constant, .result = JS_VALUE_HAS_REF_COUNT(constant) ? HoldStable : HoldPlain), false;
     if (SHUFFLES[op]) return shuffle(it, pops, SHUFFLES[op]), false;
     if (OPERATORS[op]) return STEP(Apply, .stencil = OPERATORS[op], .pops = pops, .result = HoldOwned, .detail = op, EFFECTS), false;
@@ -341,7 +332,7 @@ static bool describe_instruction(Outline *it) {
     // These allocate, and the collector may then free what is only lent.
     case OP_object: APPLY(object, 0, Owned, .detail = (uintptr_t)shape_of_literal(it), EFFECTS); break;
     case OP_array_from: APPLY(array, pops, Owned, .takes = pops, .detail = pops, EFFECTS); break;
-    case OP_fclosure: case OP_fclosure8: APPLY(closure, 0, Owned, CONSTANT(pooled_by(it, at)), EFFECTS); break;
+    case OP_fclosure: case OP_fclosure8: APPLY(closure, 0, Owned, .operand = *pooled_by(it, at), EFFECTS); break;
     case OP_regexp: APPLY(pattern, 2, Owned, .takes = 2, EFFECTS); break;
     case OP_set_name: APPLY(set_name, 1, Nothing, .keeps = 1, EFFECTS); break;
     case OP_define_field:
@@ -373,20 +364,18 @@ static bool describe_instruction(Outline *it) {
     case OP_iterator_close: describe_in_memory(it, stencil_iterator_close, 0); break;
     case OP_to_object: describe_in_memory(it, stencil_to_object, 0); break;
     case OP_check_ctor: describe_in_memory(it, stencil_check_ctor, 0); break;
-    // These jump in ways that the steps cannot.
-    case OP_gosub: case OP_ret: case OP_with_get_var ... OP_with_get_ref_undef: describe_in_memory(it, stencil_hand_over, 0); break;
+    // These jump, or use variables, in ways that the steps cannot.
+    case OP_using_dispose: case OP_gosub: case OP_ret: case OP_with_get_var ... OP_with_get_ref_undef: describe_in_memory(it, stencil_hand_over, 0); break;
     default: describe_in_memory(it, stencil_interpret, 0);
     }
     return false;
 }
 
-// Finds the jumps' targets, and the slots that need not count their values. Returns whether the interpreter may want
-// the call's own arguments.
-static bool survey(Outline *it) {
+// Finds the jumps' targets, and the slots that need not count their values.
+static void survey(Outline *it) {
     JSFunctionBytecode *function = it->function;
     uint8_t *code = function->byte_code_buf;
     int slots = function->arg_count + function->var_count, slot_of_this = -1;
-    bool keeps_call = false;
     for (int slot = 0; slot < slots; slot++) it->is_shared[slot] = function->vardefs[slot].is_captured;
     for (uint8_t *at = code; at < code + function->byte_code_len; at = after(at)) {
         int slot = assigned_slot(it, at);
@@ -395,47 +384,55 @@ static bool survey(Outline *it) {
         if (*at == OP_put_loc_check_init) it->is_shared[slot] = true, it->assignments[slot] = UINT8_MAX;
         if (*at == OP_push_this && function->is_strict_mode) slot_of_this = assigned_slot(it, after(at));
         if (*at == OP_special_object && at[1] == OP_SPECIAL_OBJECT_MAPPED_ARGUMENTS) memset(it->is_shared, true, function->arg_count);
-        keeps_call |= *at == OP_special_object || *at == OP_rest || *at == OP_init_ctor || *at == OP_check_ctor;
+        if (*at == OP_rest || *at == OP_init_ctor ||
+            (*at == OP_special_object && (at[1] == OP_SPECIAL_OBJECT_ARGUMENTS || at[1] == OP_SPECIAL_OBJECT_MAPPED_ARGUMENTS)))
+            it->reads_arguments = at;
+        it->keeps_call |= *at == OP_special_object || *at == OP_rest || *at == OP_init_ctor || *at == OP_check_ctor;
     }
     for (int slot = 0; slot < min_int(slots, 32); slot++)
         if (slot < function->arg_count ? !it->is_shared[slot] && it->assignments[slot] == 0 : slot == slot_of_this && it->assignments[slot] == 1)
             it->lent_slots |= 1u << slot;
-    return keeps_call;
 }
 
-static void describe_ends(Outline *it, bool keeps_call, const uint64_t *secret) {
+static void take_arguments(Outline *it) {
+    for (int slot = 0; slot < it->function->arg_count; slot++)
+        if (it->is_shared[slot] || it->assignments[slot]) APPLY(take_argument, 0, Nothing, .detail = slot, .operand = it->function->arg_count);
+}
+
+static void describe_ends(Outline *it) {
     JSFunctionBytecode *function = it->function;
     int slots = function->arg_count + function->var_count, references = function->var_ref_count;
+    int places = function->stack_size + EXTRA_PLACES;
     Layout layout = {.operand = 0};
     layout.lent_slots = it->lent_slots, layout.arguments = function->arg_count;
     layout.references = references, layout.is_strict = function->is_strict_mode;
-    uint32_t end_of_slots = offsetof(Frame, slots) + (slots + function->stack_size) * sizeof(JSValue);
+    uint32_t end_of_slots = offsetof(Frame, slots) + (slots + places) * sizeof(JSValue);
     STEP(Function, .detail = end_of_slots + references * sizeof(JSVarRef *), .operand = (uint64_t)slots << 32 | offsetof(Frame, slots),
-         .stencil = secret ? stencil_bytecode : NULL);
+         .keeps = places, .target = (uintptr_t)function);
     if (references) APPLY(close_variables, 0, Nothing);
     for (int slot = 0; slot < slots; slot++)
         if (!is_lent(it, slot)) STEP(Release, .detail = slot);
-    APPLY(pop_frame, 0, Nothing);
+    APPLY(end_loan, 0, Nothing), APPLY(pop_frame, 0, Nothing);
     STEP(Body);
-    if (secret) APPLY(check_secret, 0, Nothing, .operand = *secret);
     APPLY(enter, 0, Nothing, .operand = layout.operand, .detail = frame_cost(function));
-    if (references) APPLY(allow_closures, 0, Nothing, .detail = slots + function->stack_size);
+    if (references) APPLY(allow_closures, 0, Nothing, .detail = slots + places);
     for (int i = 0; i < references; i++) APPLY(clear_word, 0, Nothing, .detail = end_of_slots + i * sizeof(JSVarRef *));
-    if (keeps_call) APPLY(keep_call, 0, Nothing);
+    if (it->keeps_call) APPLY(keep_call, 0, Nothing);
     for (int slot = 0; slot < slots; slot++) {
         if (slot < function->arg_count) APPLY(argument, 0, Stable, .detail = slot);
         else STEP(Constant, .operand = JS_UNDEFINED, .result = HoldPlain);
-        put_slot(it, slot);
+        store_slot(it, slot, StepInit);
     }
+    if (!it->reads_arguments) take_arguments(it);
 }
 
 static bool can_compile(const JSFunctionBytecode *function) {
-    return function->func_kind == JS_FUNC_NORMAL && function->stack_size < MOST_PLACES && function->byte_code_len <= MOST_BYTECODE &&
-        function->arg_count + function->var_count <= MOST_SLOTS && function->vardefs != NULL == function->arg_count + function->var_count > 0;
+    int slots = function->arg_count + function->var_count;
+    return function->func_kind == JS_FUNC_NORMAL && function->stack_size + EXTRA_PLACES <= MOST_PLACES && function->byte_code_len <= MOST_BYTECODE &&
+        slots <= MOST_SLOTS && function->var_ref_count <= MOST_SLOTS && (function->vardefs != NULL) == (slots > 0);
 }
 
-// One that runs make has a secret.
-static void describe_function(JSFunctionBytecode *function, const uint64_t *secret) {
+static void describe_function(JSFunctionBytecode *function) {
     int length = function->byte_code_len, most;
     uint16_t heights[length];
     bool is_target[length + 1];
@@ -444,12 +441,13 @@ static void describe_function(JSFunctionBytecode *function, const uint64_t *secr
     wanted_heights = heights;
     if (compute_stack_size(ctx, &(JSFunctionDef){.byte_code = {.buf = code, .size = length}}, &most)) checked(JS_EXCEPTION);
     wanted_heights = NULL;
-    Outline outline = {function, heights, is_target, field_numbers, .origin = secret ? code : NULL}, *it = &outline;
-    describe_ends(it, survey(it), secret);
+    Outline outline = {function, heights, is_target, field_numbers}, *it = &outline;
+    survey(it), describe_ends(it);
     for (it->at = code; it->at < code + length; it->previous = it->at, it->at = it->next) {
         it->next = after(it->at);
         if (heights[it->at - code] == 0xffff) continue;
         if (is_target[it->at - code]) STEP(Label, .detail = it->at - code), it->has_just_tested = false;
         it->has_just_tested = describe_instruction(it);
+        if (it->at == it->reads_arguments) take_arguments(it);
     }
 }

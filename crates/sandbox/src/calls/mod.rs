@@ -28,14 +28,13 @@ use tidewell_model::{EventError, EventErrorCode, Json};
 
 pub use self::job::{Job, Task};
 pub use self::refusal::{Refusal, exceeded, out_of_memory, out_of_stack};
-use crate::abi::{Call, MADE_TEXT_BYTES, Tag};
+use crate::abi::{Call, Tag};
 use crate::mailbox::Mailbox;
 use crate::stack;
 use crate::value::{Arguments, Bound, Reply, Views};
 
 const MESSAGE_BYTES: usize = 4096;
 const MOST_STEP_BYTES: usize = 16 << 20;
-const MOST_MADE: usize = 16;
 /// The bytecode of each `abi::Library`.
 const LIBRARIES: &[&[u8]] = &include!(concat!(env!("OUT_DIR"), "/libraries.rs"));
 
@@ -49,8 +48,6 @@ pub struct Run {
     pub input: Bytes,
     /// Its description of hot functions.
     pub steps: Vec<u8>,
-    /// The first texts that it has made code from, of those that the host had no code for.
-    pub made: Vec<Bytes>,
     /// The guest has neither learnt anything about this run nor done anything in it but log.
     pub is_untouched: bool,
     /// To be set if the module that is being evaluated logs or asks anything of this run.
@@ -77,7 +74,6 @@ impl Run {
             mailbox,
             input: Bytes::new(),
             steps: Vec::new(),
-            made: Vec::new(),
             is_untouched: true,
             module_needs_a_run: None,
             must_wait: false,
@@ -115,10 +111,6 @@ impl Run {
                 self.steps.extend_from_slice(arguments)
             }
             Call::Steps => return false,
-            Call::Made if self.made.len() < MOST_MADE && arguments.len() <= MADE_TEXT_BYTES => {
-                self.made.push(Bytes::copy_from_slice(arguments))
-            }
-            Call::Made => {}
             Call::Library => match arguments.first().and_then(|&number| LIBRARIES.get(usize::from(number))) {
                 Some(bytecode) => tape.extend_from_slice(bytecode),
                 None => return false,
@@ -240,7 +232,6 @@ impl Run {
             | Call::Bytecode
             | Call::Library
             | Call::Steps
-            | Call::Made
             | Call::TakeReply
             | Call::Loaded
             | Call::Stack => {}

@@ -39,7 +39,7 @@ const HOT_CPU_LIMIT: Duration = Duration::from_secs(20);
 #[derive(Serialize, Deserialize)]
 enum Request {
     Strip(String),
-    Translate { steps: Vec<u8>, first_place: u32 },
+    Translate(hot::Assignment),
 }
 
 /// The encoded result, and whether the worker is fit for another request.
@@ -78,13 +78,12 @@ impl BorrowedWorker<'_> {
         self.ask(&Request::Strip(source.into()))?
     }
 
-    pub fn translate(&mut self, steps: Vec<u8>, first_place: u32) -> anyhow::Result<Vec<u8>> {
-        self.ask::<Result<_, String>>(&Request::Translate { steps, first_place })
-            .map_err(|error| {
-                if error.retryable { error.message } else { "the compiler ran out of time or memory".into() }
-            })
-            .flatten()
-            .map_err(anyhow::Error::msg)
+    pub fn translate(&mut self, assignment: hot::Assignment) -> Result<Vec<u8>, CompileError> {
+        match self.ask::<Result<_, String>>(&Request::Translate(assignment)) {
+            Ok(answer) => answer.map_err(CompileError::new),
+            Err(error) if error.retryable => Err(error),
+            Err(_) => Err(CompileError::new("the compiler ran out of time or memory")),
+        }
     }
 
     fn ask<T: DeserializeOwned>(&mut self, request: &Request) -> Result<T, CompileError> {
@@ -189,10 +188,10 @@ fn serve() -> io::Result<()> {
 fn answer(request: Request) -> Vec<u8> {
     match request {
         Request::Strip(source) => encode(&strip::strip(&source)),
-        Request::Translate { steps, first_place } => {
+        Request::Translate(assignment) => {
             // That cannot be undone, so the worker ends afterwards.
             give_way();
-            encode(&hot::machine_code(&steps, first_place).map_err(|error| format!("{error:#}")))
+            encode(&hot::machine_code(&assignment).map_err(|error| format!("{error:#}")))
         }
     }
 }

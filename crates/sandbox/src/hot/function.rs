@@ -9,30 +9,32 @@ use super::blocks::{Block, blocks_of};
 use super::operands::{Knowledge, Operand, Operands, Source};
 use super::stencils::{Assembly, Filling, Label};
 use super::step::Step;
-use crate::abi::{Hold, Hole, Place, StepKind};
+use crate::abi::{Hold, Hole, MOST_PLACES, MOST_SLOTS, StepKind};
 
 /// The holes that are a compiled function's parameters, in order.
-const PARAMETERS: [Hole; 5] =
-    [Hole::Callee, Hole::This, Hole::NewTarget, Hole::ArgumentCount, Hole::Arguments];
+const PARAMETERS: [Hole; 6] =
+    [Hole::Callee, Hole::This, Hole::NewTarget, Hole::ArgumentCount, Hole::Arguments, Hole::Spare];
 const STACK_POINTER: u32 = 0;
 
-/// `steps` are its `Function`, those of its return, `Body`, and the rest.
-pub fn translate(assembly: &mut Assembly<'_>, steps: &[Step]) -> Result<()> {
+/// `steps` are its `Function`, those of its return, `Body`, and the rest. `known_slots` is the width of [`Slots`].
+///
+/// [`Slots`]: super::operands::Slots
+pub fn translate(assembly: &mut Assembly<'_>, steps: &[Step], known_slots: u32) -> Result<()> {
     let start =
         steps.iter().skip(1).position(|it| it.kind == StepKind::Body).context("a function has no body")? + 1;
     let (head, ending, mut body) = (steps[0], &steps[1..start], assembly.begin("like_a_function")?);
+    let (slots, places) = ((head.operand >> 32) as u32, head.keeps);
+    ensure!(slots <= MOST_SLOTS && places <= MOST_PLACES as usize, "a frame is too large");
+    let uses_a_slot =
+        |it: &&Step| matches!(it.kind, StepKind::Get | StepKind::Init | StepKind::Put | StepKind::Release);
+    ensure!(steps.iter().filter(uses_a_slot).all(|it| it.detail < slots), "a slot is not in the frame");
     let Some(blocks) = blocks_of(&steps[start..])? else {
         body.paste(body.stencils().named("decline")?, parameter)?;
         body.finish();
         return Ok(());
     };
     let (owned, result) = (body.new_local(ValType::I64), body.new_local(ValType::I64));
-    let bytecode = body.new_local(ValType::I32);
-    if head.stencil != 0 {
-        body.paste(body.stencils().at(head.stencil)?, parameter)?;
-        body.code().local_set(bytecode);
-    }
-    let stack = Operands::new(body, head.operand as u32, (head.operand >> 32) as u32);
+    let stack = Operands::new(body, head.operand as u32, slots, known_slots);
     let mut it = Translation {
         stack,
         blocks: &blocks,
@@ -40,7 +42,7 @@ pub fn translate(assembly: &mut Assembly<'_>, steps: &[Step]) -> Result<()> {
         at_return: None,
         owned,
         result,
-        bytecode,
+        places,
     };
 
     let (frame, frame_bytes) = (it.stack.frame, head.detail.next_multiple_of(16) as i32);
@@ -82,8 +84,8 @@ struct Translation<'t, 'm, 'a> {
     /// The local that tells a failure which operands to free.
     owned: u32,
     result: u32,
-    /// The local that offsets count from. It is 0 in a function whose address is known.
-    bytecode: u32,
+    /// How many operands the frame has room for.
+    places: usize,
 }
 
 impl Translation<'_, '_, '_> {
@@ -94,6 +96,7 @@ impl Translation<'_, '_, '_> {
             self.stack.settle()?;
             self.forget_what_changes_from(number);
             self.stack.body.open(Label::Again(number)).loop_(BlockType::Empty);
+            self.stack.paste_own("end_loan")?;
         }
         for &merge in block.merges.iter().rev() {
             self.stack.body.open(Label::Before(merge)).block(BlockType::Empty);
@@ -135,7 +138,7 @@ impl Translation<'_, '_, '_> {
     fn forget_what_changes_from(&mut self, number: usize) {
         for step in self.blocks[number..].iter().flat_map(|block| block.steps) {
             match step.kind {
-                StepKind::Put => self.stack.known.plain.set(step.detail, false),
+                StepKind::Init | StepKind::Put => self.stack.known.plain.set(step.detail, false),
                 StepKind::Undeclare => self.stack.known.declared.set(step.detail, false),
                 _ => {}
             }
@@ -150,7 +153,7 @@ impl Translation<'_, '_, '_> {
                 stack.known.stack.push(Operand::new(Source::Constant(step.operand), step.result))
             }
             StepKind::Get => self.get(step)?,
-            StepKind::Put => self.put(step)?,
+            StepKind::Init | StepKind::Put => self.put(step)?,
             StepKind::Undeclare => stack.known.declared.set(step.detail, false),
             StepKind::Release if stack.known.plain.has(step.detail) => {}
             StepKind::Release => {
@@ -192,6 +195,7 @@ impl Translation<'_, '_, '_> {
             StepKind::Unreachable => _ = stack.body.code().unreachable(),
             _ => bail!("a function has a step of another kind"),
         }
+        ensure!(self.stack.height() <= self.places, "the operands do not fit in the frame");
         Ok(())
     }
 
@@ -220,7 +224,7 @@ impl Translation<'_, '_, '_> {
     fn put(&mut self, step: &Step) -> Result<()> {
         let (stack, slot) = (&mut self.stack, step.detail);
         let last = stack.below(1)?;
-        let frees = step.result == Hold::Owned && !stack.known.plain.has(slot);
+        let frees = step.kind == StepKind::Put && step.result == Hold::Owned && !stack.known.plain.has(slot);
         stack.own_where(last, |it| it.slot == Some(slot) || frees && it.hold == Hold::Lent)?;
         if step.result == Hold::Owned {
             stack.own(last)?;
@@ -274,20 +278,23 @@ impl Translation<'_, '_, '_> {
         (taken..end).try_for_each(|place| stack.own(place))?;
         (in_memory..end).for_each(|place| stack.put_in_memory(place));
         if stencils.has_hole(stencil, Hole::Fail)? {
-            let owned = Vec::from_iter((0..taken).filter(|&it| stack.known.stack[it].hold == Hold::Owned));
-            owned.iter().for_each(|&place| stack.put_in_memory(place));
-            let bits = owned.iter().fold(0, |bits, &place| bits | 1i64.unbounded_shl(place as u32));
-            stack.body.code().i64_const(bits).local_set(self.owned);
+            let owned = stack.owned_among(0..taken);
+            (0..taken).filter(|place| owned >> place & 1 == 1).for_each(|place| stack.put_in_memory(place));
+            stack.body.code().i64_const(owned as i64).local_set(self.owned);
         }
         (first..in_memory).for_each(|place| stack.get(place));
-        self.paste(step)?;
+        let is_call = step.kind == StepKind::Call;
+        let operand = if is_call { stack.owned_among(in_memory..end) } else { step.operand };
+        self.paste(&Step { operand, ..*step })?;
         let stack = &mut self.stack;
         stack.known.stack.truncate(taken);
-        // What has been stored is read again, and need not be kept through a call.
-        for operand in
-            stack.known.stack.iter_mut().filter(|it| it.is_stored && matches!(it.source, Source::Local(_)))
+        // The arguments may have been replaced. What else has been stored need not be kept through a call.
+        for (place, operand) in
+            stack.known.stack.iter_mut().enumerate().filter(|it| is_call && it.1.is_stored)
         {
-            operand.source = if step.kind == StepKind::Call { Source::Memory } else { operand.source };
+            if place >= in_memory || matches!(operand.source, Source::Local(_)) {
+                operand.source = Source::Memory;
+            }
         }
         if step.result != Hold::Nothing {
             stack.push(step.result);
@@ -297,18 +304,13 @@ impl Translation<'_, '_, '_> {
 
     fn paste(&mut self, step: &Step) -> Result<()> {
         let (frame, top) = (self.stack.frame, self.stack.offset(self.stack.height()));
-        let (body, bytecode) = (&mut self.stack.body, self.bytecode);
+        let body = &mut self.stack.body;
         body.paste(body.stencils().at(step.stencil)?, |hole| match hole {
             Hole::Frame => Some(Filling::Local(frame)),
             Hole::Top => Some(Filling::Offset(frame, top)),
-            Hole::Operand => Some(match step.operand_is {
-                Place::Itself => Filling::I64(step.operand),
-                Place::Address => Filling::WideOffset(bytecode, step.operand as u32),
-                Place::Stored => Filling::StoredI64(bytecode, step.operand as u32),
-            }),
-            Hole::Detail if step.detail_is == Place::Itself => Some(Filling::I32(step.detail)),
-            Hole::Detail => Some(Filling::StoredI32(bytecode, step.detail)),
-            Hole::Next => Some(Filling::Offset(bytecode, step.next)),
+            Hole::Operand => Some(Filling::I64(step.operand)),
+            Hole::Detail => Some(Filling::I32(step.detail)),
+            Hole::Next => Some(Filling::I32(step.next)),
             Hole::Fail => Some(Filling::Branch(Label::Failed)),
             Hole::Leave => Some(Filling::Branch(Label::Left)),
             other => parameter(other),

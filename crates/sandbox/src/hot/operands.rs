@@ -42,17 +42,28 @@ impl Operand {
     }
 }
 
-/// A set of the first variables. Nothing is known of the others.
+/// Variables of which something is known. It forgets all but the first few, so that must only ever cost speed.
 #[derive(Clone, Copy)]
-pub struct Slots(pub u128);
+pub struct Slots {
+    members: u128,
+    width: u32,
+}
 
 impl Slots {
+    pub const WIDEST: u32 = u128::BITS;
+
+    fn none(width: u32) -> Self {
+        Self { members: 0, width: width.min(Self::WIDEST) }
+    }
+
     pub fn has(self, slot: u32) -> bool {
-        self.0.unbounded_shr(slot) & 1 == 1
+        slot < self.width && self.members >> slot & 1 == 1
     }
 
     pub fn set(&mut self, slot: u32, is_in: bool) {
-        self.0 = self.0 & !1u128.unbounded_shl(slot) | u128::from(is_in).unbounded_shl(slot);
+        if slot < self.width {
+            self.members = self.members & !(1 << slot) | u128::from(is_in) << slot;
+        }
     }
 }
 
@@ -67,8 +78,8 @@ pub struct Knowledge {
 
 impl Knowledge {
     pub fn meet(&mut self, other: &Self) {
-        self.declared.0 &= other.declared.0;
-        self.plain.0 &= other.plain.0;
+        self.declared.members &= other.declared.members;
+        self.plain.members &= other.plain.members;
     }
 }
 
@@ -84,8 +95,9 @@ pub struct Operands<'m, 'a> {
 }
 
 impl<'m, 'a> Operands<'m, 'a> {
-    pub fn new(mut body: Body<'m, 'a>, slots_offset: u32, slot_count: u32) -> Self {
-        let known = Knowledge { stack: Vec::new(), declared: Slots(0), plain: Slots(u128::MAX) };
+    pub fn new(mut body: Body<'m, 'a>, slots_offset: u32, slot_count: u32, known_slots: u32) -> Self {
+        let none = Slots::none(known_slots);
+        let known = Knowledge { stack: Vec::new(), declared: none, plain: none };
         Self {
             frame: body.new_local(ValType::I32),
             body,
@@ -103,6 +115,11 @@ impl<'m, 'a> Operands<'m, 'a> {
     /// The place of the first of the last `count` operands.
     pub fn below(&self, count: usize) -> Result<usize> {
         self.height().checked_sub(count).context("a step lacks operands")
+    }
+
+    /// A bit for each of these operands that has a count of its own, from the lowest.
+    pub fn owned_among(&self, places: std::ops::Range<usize>) -> u64 {
+        self.known.stack[places].iter().rfold(0, |bits, it| bits << 1 | u64::from(it.hold == Hold::Owned))
     }
 
     pub fn slot_offset(&self, slot: u32) -> u32 {

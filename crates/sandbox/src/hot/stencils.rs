@@ -6,8 +6,8 @@ use anyhow::{Context, Result, bail};
 use wasm_encoder::reencode::{Reencode, RoundtripReencoder};
 use wasm_encoder::{
     BlockType, CodeSection, ConstExpr, ElementSection, Elements, Encode, EntityType, Function,
-    FunctionSection, GlobalType, ImportSection, InstructionSink, MemArg, MemoryType, RawSection, RefType,
-    TableType, ValType,
+    FunctionSection, GlobalType, ImportSection, InstructionSink, MemoryType, RawSection, RefType, TableType,
+    ValType,
 };
 use wasmparser::{
     ElementItems, ElementKind, ExternalKind, FuncType, FunctionBody, Operator, Parser, Payload, TypeRef,
@@ -17,8 +17,6 @@ use crate::abi::{self, Hole};
 
 /// The engine before its writes were given marks.
 const ENGINE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/guest.wasm"));
-
-const UNALIGNED: MemArg = MemArg { offset: 0, align: 0, memory_index: 0 };
 
 /// A function of the engine, by its index.
 #[derive(Clone, Copy)]
@@ -204,10 +202,6 @@ pub enum Filling {
     Assign(u32),
     /// A local, and what to add to it.
     Offset(u32, u32),
-    /// The same as an `i64`, and what is stored there.
-    WideOffset(u32, u32),
-    StoredI32(u32, u32),
-    StoredI64(u32, u32),
     I32(u32),
     I64(u64),
     Branch(Label),
@@ -318,18 +312,6 @@ impl<'a> Body<'_, 'a> {
             Filling::Assign(local) => _ = self.code().local_set(local),
             Filling::Offset(local, offset) => {
                 _ = self.code().local_get(local).i32_const(offset as i32).i32_add()
-            }
-            Filling::WideOffset(local, offset) => {
-                self.fill(Filling::Offset(local, offset))?;
-                self.code().i64_extend_i32_u();
-            }
-            Filling::StoredI32(local, offset) => {
-                self.fill(Filling::Offset(local, offset))?;
-                self.code().i32_load(UNALIGNED);
-            }
-            Filling::StoredI64(local, offset) => {
-                self.fill(Filling::Offset(local, offset))?;
-                self.code().i64_load(UNALIGNED);
             }
             Filling::I32(value) => _ = self.code().i32_const(value as i32),
             Filling::I64(value) => _ = self.code().i64_const(value as i64),

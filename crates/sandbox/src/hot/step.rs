@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 
-use crate::abi::{Hold, Place, STEP_BYTES, StepKind};
+use crate::abi::{Hold, STEP_BYTES, StepKind};
 
 #[derive(Clone, Copy)]
 pub struct Step {
@@ -15,9 +15,6 @@ pub struct Step {
     pub result: Hold,
     /// It may run the program's code, change a variable or an object, or collect garbage.
     pub has_effects: bool,
-    /// In a function that may lie anywhere, these and `next` count from its bytecode's start.
-    pub detail_is: Place,
-    pub operand_is: Place,
     pub stencil: u32,
     pub detail: u32,
     /// In a function, the address after its instruction. In a pattern, the label of its choice.
@@ -38,8 +35,6 @@ impl Step {
             takes: bytes[3].into(),
             result: Hold::from_number(bytes[4].into()).context("a result is of no kind")?,
             has_effects: bytes[5] != 0,
-            detail_is: Place::from_number(bytes[6].into()).context("a detail is of no kind")?,
-            operand_is: Place::from_number(bytes[7].into()).context("an operand is of no kind")?,
             stencil: word(2),
             detail: word(3),
             next: word(4),

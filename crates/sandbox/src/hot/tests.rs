@@ -1,4 +1,7 @@
+use std::cmp::Reverse;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use tidewell_model::program::Code;
@@ -6,9 +9,10 @@ use tidewell_model::request::QueryCall;
 use tidewell_model::{Json, Name};
 
 use super::*;
+use crate::calls::{Job, Task};
 use crate::course::Prepared;
-use crate::machine::Image;
-use crate::{Config, Sandbox};
+use crate::machine::{Export, Image};
+use crate::{CompileError, Config, Sandbox, SandboxRunner};
 
 const SOURCE: &str = r"
     const rows = (count) => Array.from({ length: count }, (_, id) => ({ id, tags: [`t${id % 7}`, id / 3] }));
@@ -48,7 +52,7 @@ fn a_hot_module_is_compiled_while_its_runs_go_on() {
         assert!(Instant::now() < deadline);
     }
     let image = image_of(&sandbox, &code).unwrap();
-    assert!(image.compiled.len() == 1 && image.made.byte_len() > 0);
+    assert_eq!(image.compiled.len(), 1);
     assert_eq!(ask(&mut runner, &code, "word"), "171");
 }
 
@@ -79,6 +83,116 @@ fn after_a_compiled_run_the_memory_is_the_image_and_has_no_text_of_any_run() {
 }
 
 #[test]
+fn no_code_is_made_from_the_text_of_a_run() {
+    let source = "export default { query: { it: (_, word) => new Function(`return '${word}'`)() } }";
+    let (sandbox, mut runner, code) = start(Compiling::AtOnce, source);
+    ask(&mut runner, &code, "first");
+    let image = image_of(&sandbox, &code).unwrap();
+    assert_eq!(ask(&mut runner, &code, "second"), r#""second""#);
+    assert!(Arc::ptr_eq(&image, &image_of(&sandbox, &code).unwrap()));
+}
+
+/// The addresses of what one run of the module interprets, hottest first, with their counts.
+fn heat_of(sandbox: &Sandbox, code: &Arc<Code>) -> Vec<[u32; 2]> {
+    let name = Name::new("it").unwrap();
+    let call = QueryCall { program: name.clone(), name, args: Json::NULL, user: "ann".into() };
+    let job = Job {
+        code: code.clone(),
+        space: call.program.clone(),
+        program: call.program.clone(),
+        config: Json::NULL,
+        bounds: Default::default(),
+        task: Task::Query(call),
+    };
+    let runner = sandbox.runner();
+    let counts = async {
+        let (mut machine, _) = crate::course::load(runner.pool(), job, Arc::default()).await.unwrap();
+        machine.call(Export::Run).await.unwrap();
+        Vec::from_iter(machine.heat().unwrap().1.iter().map(|it| it.map(u32::from_le_bytes)))
+    };
+    let Poll::Ready(mut counts) = pin!(counts).poll(&mut Context::from_waker(Waker::noop())) else {
+        panic!("the run has paused")
+    };
+    counts.sort_by_key(|&[_, count]| Reverse(count));
+    counts
+}
+
+#[test]
+fn every_kind_of_loop_is_counted() {
+    let long = "sum += n;".repeat(40);
+    for body in ["", &long] {
+        for turns in [
+            format!("for (; n < 1000; n++) {{ {body} }}"),
+            format!("do {{ {body} }} while (++n < 1000)"),
+            format!("do {{ {body} }} while (!(++n >= 1000))"),
+            format!("while (n++ < 1000) {{ {body} if (n < 0) sum++ }}"),
+            format!("while (n++ < 1000) {{ {body} if (n > 0) continue; sum++ }}"),
+        ] {
+            let source = format!("export default {{ query: {{ it() {{ let n = 0, sum = 0; {turns} }} }} }}");
+            let (sandbox, _, code) = start(Compiling::Never, &source);
+            assert!(heat_of(&sandbox, &code)[0][1] >= 1000, "{turns}");
+        }
+    }
+}
+
+/// Five functions, of which `long` runs least.
+fn beside_a_long_function() -> String {
+    format!(
+        "const long = (n) => {{ {} return n }}, a = (n) => n + 1, b = (n) => n * 2, c = (n) => n - 3;
+        export default {{ query: {{ it() {{ let n = long(0); for (let i = 0; i < 9; i++) n = a(b(c(n))) % 99; return n }} }} }}",
+        "if (n % 7 < 5) n++;".repeat(50)
+    )
+}
+
+fn compile_with(
+    sandbox: &Sandbox,
+    code: &Arc<Code>,
+    translate: impl FnMut(Assignment) -> Result<Vec<u8>, CompileError>,
+) -> Result<round::Outcome> {
+    let addresses = heat_of(sandbox, code).iter().map(|it| it[0]).collect();
+    round::compile(&sandbox.0, code, addresses, translate)
+}
+
+#[test]
+fn a_function_that_is_too_much_for_the_compiler_fails_alone() {
+    let (sandbox, mut runner, code) = start(Compiling::Never, &beside_a_long_function());
+    let expected = ask(&mut runner, &code, "");
+    let outcome = compile_with(&sandbox, &code, |assignment| {
+        if translate::units_in(&assignment.steps).unwrap().iter().any(|it| it.steps > 300) {
+            return Err(CompileError::new("too much"));
+        }
+        Ok(machine_code(&assignment).unwrap())
+    });
+    let outcome = outcome.unwrap();
+    assert_eq!((outcome.compiled, outcome.given_up), (4, vec!["too much".into()]));
+    assert_eq!(heat_of(&sandbox, &code), [[0; 2]; 0]);
+    assert_eq!(ask(&mut runner, &code, ""), expected);
+}
+
+#[test]
+fn a_compiler_that_was_killed_is_asked_again() {
+    let (sandbox, _, code) = start(Compiling::Never, &beside_a_long_function());
+    let killed = |_| Err(CompileError { retryable: true, ..CompileError::new("killed") });
+    assert!(compile_with(&sandbox, &code, killed).is_err());
+    let outcome = compile_with(&sandbox, &code, |assignment| Ok(machine_code(&assignment).unwrap()));
+    assert_eq!(outcome.unwrap().compiled, 5);
+}
+
+#[test]
+fn redeploys_keep_to_a_number_of_pieces_of_code() {
+    let config = Config { compiling: Compiling::AtOnce, pieces_of_code: 4, ..Config::new([3; 32], 1) };
+    let sandbox = Sandbox::new(config).unwrap();
+    let (mut runner, mut pieces) = (sandbox.runner().without_cpu_limit(), Vec::new());
+    for version in 0..12 {
+        let source = format!("export default {{ query: {{ it: () => {version} }} }}");
+        let code = Arc::new(sandbox.compile(&source).unwrap());
+        (0..2).for_each(|_| assert_eq!(ask(&mut runner, &code, ""), version.to_string()));
+        pieces.push(Arc::downgrade(&image_of(&sandbox, &code).unwrap().compiled[0]));
+        assert!(pieces.iter().filter(|it| it.strong_count() > 0).count() <= 4);
+    }
+}
+
+#[test]
 fn steps_that_make_no_sense_are_refused() {
     use crate::abi::{STEP_BYTES, StepKind::*};
     for kinds in [
@@ -92,7 +206,7 @@ fn steps_that_make_no_sense_are_refused() {
         let steps = Vec::from_iter(
             kinds.iter().flat_map(|&kind| [kind as u8].into_iter().chain([0; STEP_BYTES - 1])),
         );
-        assert!(machine_code(&steps, 1000).is_err(), "{kinds:?}");
+        assert!(machine_code(&Assignment { steps, first_place: 1000, known_slots: 0 }).is_err(), "{kinds:?}");
     }
 }
 

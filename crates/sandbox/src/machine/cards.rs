@@ -174,7 +174,7 @@ mod tests {
     use crate::machine::Image;
 
     const HEAP: usize = CARD_TABLE_BYTES + STACK_BYTES;
-    const SIZE: usize = 32 << 16;
+    const SIZE: usize = (HEAP + (256 << 10)).next_multiple_of(WASM_PAGE);
 
     fn base() -> Vec<u8> {
         (0..HEAP + 80 * CARD).map(|at| if at < HEAP { 0 } else { at as u8 | 1 }).collect()

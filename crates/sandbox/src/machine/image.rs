@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use super::cards::{self, CARD, Card, HEAP_START, Snapshot, base_card};
-use crate::hot::{Compiled, Made};
+use crate::hot::Compiled;
 
 const FIRST_CARD: usize = HEAP_START / CARD;
 const AS_BASE: u32 = u32::MAX;
@@ -18,7 +18,6 @@ pub struct Image {
     cards: Box<[Card]>,
     /// The functions that this memory has places of the table for.
     pub compiled: Vec<Arc<Compiled>>,
-    pub made: Arc<Made>,
 }
 
 impl Image {
@@ -37,7 +36,6 @@ impl Image {
             places: places.into(),
             cards: cards.into(),
             compiled: Vec::new(),
-            made: Arc::default(),
         }
     }
 
@@ -68,7 +66,7 @@ impl Image {
 
     /// Of what all machines share.
     pub fn code_bytes(&self) -> usize {
-        self.made.byte_len() + self.compiled.iter().map(|it| it.bytes).sum::<usize>()
+        self.compiled.iter().map(|it| it.bytes).sum()
     }
 
     pub fn byte_len(&self) -> usize {

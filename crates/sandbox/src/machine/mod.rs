@@ -26,7 +26,7 @@ pub use pool::{Loan, Pool};
 use crate::abi::{self, CARD_TABLE_BYTES, Call, HEAT_ENTRIES, INITIAL_MEMORY_BYTES, STACK_BYTES};
 use crate::calls::{Job, Run, out_of_memory, out_of_stack};
 use crate::fiber::{self, FiberStack};
-use crate::hot::{Compiled, Made};
+use crate::hot::Compiled;
 use crate::mailbox::{self, Mailbox};
 
 /// To grow by more than this, a run waits for its turn.
@@ -83,14 +83,13 @@ pub enum Export {
     Load,
     Run,
     DescribeHot,
-    DescribeMade,
 }
 
 pub struct Machine {
     store: Store<State>,
     memory: Memory,
     stack_pointer: Global,
-    exports: [TypedFunc<(), ()>; 5],
+    exports: [TypedFunc<(), ()>; 4],
     instance: Instance,
     table: Table,
     table_size: u64,
@@ -122,8 +121,6 @@ struct State {
     /// The guest may stand between a write and its mark. See [`cards`].
     may_owe_marks: bool,
     fiber_stack: FiberStack,
-    /// That of the image.
-    made: Option<Arc<Made>>,
 }
 
 impl Machine {
@@ -144,13 +141,7 @@ impl Machine {
         let heat = instance.get_global(&mut store, "heat").context("no heat")?;
         let (table_size, heat_at) = (table.size(&store), heat.get(&mut store).unwrap_i32() as usize);
         let mut export = |name| instance.get_typed_func(&mut store, name);
-        let exports = [
-            export("compile")?,
-            export("load")?,
-            export("run")?,
-            export("describe_hot")?,
-            export("describe_made")?,
-        ];
+        let exports = [export("compile")?, export("load")?, export("run")?, export("describe_hot")?];
         store.data_mut().memory = Some(memory);
         let (base, secret) = (blueprint.base.clone(), blueprint.secret);
         Ok(Self {
@@ -240,7 +231,6 @@ impl Machine {
         if !self.has_reused_image {
             image.replace(self.image.as_deref(), self.memory.data_mut(&mut self.store), &self.base);
             self.image_bytes = self.image_bytes.max(image.byte_len());
-            self.store.data_mut().made = Some(image.made.clone());
             let compiled = self.image.insert(image).compiled.clone();
             if !compiled.is_empty() || !self.installed.is_empty() {
                 self.install(&compiled).unwrap_or_else(|error| system_has_no_memory(error));
@@ -305,7 +295,7 @@ fn answer(
 ) -> wasmtime::Result<u32> {
     let invalid = || format_err!("an invalid call");
     let memory = caller.data().memory.ok_or_else(invalid)?;
-    let (memory, State { run, reply, fiber_stack, made, .. }) = memory.data_and_store_mut(&mut caller);
+    let (memory, State { run, reply, fiber_stack, .. }) = memory.data_and_store_mut(&mut caller);
     let call = Call::from_number(call as usize).ok_or_else(invalid)?;
     // Each export starts with one of these.
     if let (Call::Input | Call::Begin, Some(run)) = (call, &run) {
@@ -316,10 +306,7 @@ fn answer(
         let arguments = memory.get(arguments as usize..).and_then(|rest| rest.get(..length as usize));
         reply.clear();
         let (run, arguments) = (run.as_mut().ok_or_else(invalid)?, arguments.ok_or_else(invalid)?);
-        match made.as_ref().filter(|_| call == Call::Made).and_then(|made| made.get(arguments)) {
-            Some(code) => reply.extend_from_slice(code),
-            None => wasmtime::ensure!(run.answer(call, arguments, reply), "the run has failed"),
-        }
+        wasmtime::ensure!(run.answer(call, arguments, reply), "the run has failed");
     }
     if !reply.is_empty() && reply.len() <= capacity as usize {
         cards::write(memory, reply_at as usize, reply).ok_or_else(invalid)?;

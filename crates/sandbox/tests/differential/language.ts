@@ -49,6 +49,8 @@ export function programOf(cases: string[]): string {
 export function makingProgramOf(groups: string[][]): string {
   const lists = groups.map(listOf);
   const texts = JSON.stringify(lists.map((list) => `"use strict"; return ${list}`));
-  const call = "new Function('outcome', 'lo', 'hi', 'p', text)(outcome, lo, hi, p)";
-  return `${SETTING} export default { on: { go: (_, p) => ${texts}.flatMap((text) => ${call}) } };`;
+  // Only what the top level has made can be compiled.
+  const made = `${texts}.map((text) => new Function('outcome', 'lo', 'hi', 'p', text))`;
+  const go = "(_, p) => madeFunctions.flatMap((it) => it(outcome, lo, hi, p))";
+  return `${SETTING} const madeFunctions = ${made}; export default { on: { go: ${go} } };`;
 }

@@ -11,7 +11,9 @@ use crate::support::*;
 fn outcome_of_both(source: &str) -> String {
     let code = compile(&format!("{source}\nexport default {{ on: {{ go }} }};"));
     let outcome = Space::unhurried().handle(&code).outcome;
-    assert_eq!(Space::compiled().handle(&code).outcome, outcome, "{source}");
+    for mut space in [Space::compiled(), Space::compiled_blindly()] {
+        assert_eq!(space.handle(&code).outcome, outcome, "{source}");
+    }
     outcome.map_or_else(|error| error.message, |result| result.to_string())
 }
 
@@ -66,11 +68,73 @@ fn calls_nest_equally_deep_whether_compiled_or_not() {
         "const p = new Proxy({}, { get: () => (depth++, p.a) }), down = () => p.a",
         "function* each() { yield down() } const down = () => { depth++; for (const _ of each()); }",
         "const down = () => { try { depth++; throw 1 } catch { down() } }",
+        "const o = { toString() { depth++; return `${o}` } }, down = () => `${o}`",
+        "const o = { toJSON() { depth++; return JSON.stringify([o]) } }, down = () => o.toJSON()",
+        "const down = () => { depth++; JSON.parse('[1]', down) }",
+        "const down = () => { depth++; new Float64Array(2).sort(down) }",
+        "const down = () => { depth++; [1].flatMap(down) }",
+        "const down = () => { depth++; Object.keys(new Proxy({}, { ownKeys: down })) }",
+        "const down = () => { depth++; Array.from([1], down) }",
+        "const down = () => { depth++; new Map([[1, 1]]).forEach(down) }",
+        "const down = () => { depth++; [1].values().map(down).next() }",
+        "const down = () => { depth++; 'a'.replaceAll('a', down) }",
+        "const down = () => { depth++; ({ ...{ get a() { down() } } }) }",
+        "const down = () => { depth++; eval('down()') }",
+        "const down = (() => { depth++; down() }).bind(null, 1, 2)",
+        "const down = () => { depth++; new Date({ valueOf: down }) }",
+        "const down = () => { depth++; [{ toString: down }].join() }",
+        "const down = () => { depth++; new RegExp({ toString: down }) }",
     ] {
         let depth = outcome_of_both(&format!(
             "let depth = 0; {down}; function go() {{ try {{ down() }} catch {{}} return depth }}"
         ));
         assert!(depth.parse::<u32>().unwrap() > 1000, "{down}: {depth}");
+    }
+}
+
+/// Or a run could tell which functions the runs of other spaces have made hot.
+#[test]
+fn the_engine_recurses_equally_deep_below_compiled_calls() {
+    let chain = |first: &str, link: &str| {
+        format!(
+            "const all = [{first}]; for (let n = 0; n < 1 << 14; n++) {{ const it = all[n]; all.push({link}) }}"
+        )
+    };
+    let (arrays, proxies) = (chain("[]", "[it]"), chain("function () {}", "new Proxy(it, {})"));
+    let bound = chain("() => {}", "Object.defineProperty(it.bind(), 'name', { value: '' })");
+    for (setting, attempt) in [
+        ("", "JSON.parse('['.repeat(n) + ']'.repeat(n))"),
+        ("", "new Function('{'.repeat(n) + '}'.repeat(n))"),
+        ("", "new RegExp('['.repeat(n) + ']'.repeat(n), 'v')"),
+        ("", "new Function('('.repeat(n) + 1 + ')'.repeat(n))"),
+        ("", "eval('!'.repeat(n) + 1)"),
+        ("", "const down = () => n-- && structuredClone({ get a() { return down() } }); down()"),
+        ("", "new RegExp('(?:'.repeat(n) + ')'.repeat(n))"),
+        (&arrays, "all[n].flat(Infinity)"),
+        (&arrays, "JSON.stringify(all[n])"),
+        (&arrays, "`${all[n]}`"),
+        (&arrays, "structuredClone(all[n])"),
+        (&proxies, "all[n].a"),
+        (&proxies, "all[n].a = 1"),
+        (&proxies, "'a' in all[n]"),
+        (&proxies, "all[n]()"),
+        (&proxies, "Object.keys(all[n])"),
+        (&proxies, "Array.isArray(all[n])"),
+        (&proxies, "new all[n]()"),
+        (&proxies, "delete all[n].a"),
+        (&proxies, "Object.getPrototypeOf(all[n])"),
+        (&proxies, "Object.defineProperty(all[n], 'a', {})"),
+        (&bound, "all[n]()"),
+        (&chain("[].values()", "it.drop(0)"), "all[n].next()"),
+    ] {
+        let depth = outcome_of_both(&format!(
+            "{setting}; const attempt = (n) => {{ {attempt} }};
+            const fits = (n) => {{ try {{ return attempt(n), true }} catch {{ return false }} }};
+            const room = () => {{ let n = 0; for (let step = 1 << 13; step; step >>= 1) if (fits(n + step)) n += step; return n }};
+            const below = (calls) => calls ? [below(calls - 1)][0] : room();
+            const go = () => below(3600)"
+        ));
+        assert!(depth.parse().is_ok_and(|it: u32| (10..16_000).contains(&it)), "{attempt}: {depth}");
     }
 }
 
@@ -137,6 +201,52 @@ fn what_a_getter_has_made_is_freed_before_the_next_call() {
     let source = "const o = { get big() { return { bytes: new ArrayBuffer(36e6), n: 1 } } };
         const go = () => o.big.n + new ArrayBuffer(36e6).byteLength";
     assert_eq!(outcome_of_both(source), "36000001");
+}
+
+#[test]
+fn what_a_getter_has_made_is_freed_before_a_loop_goes_on() {
+    let source = "const o = { get big() { return { bytes: new ArrayBuffer(40e6), n: 1 } } };
+        function go() { let { n } = o.big, list = null; while (n++ < 4e5) list = [list, n]; return list[1] }";
+    assert_eq!(outcome_of_both(source), "400000");
+}
+
+#[test]
+fn assigning_to_a_parameter_frees_its_argument() {
+    let tall = "0,".repeat(70);
+    for (callee, call) in [
+        ("const f = (it) => { it = 0; return big().byteLength }", "f(big())"),
+        (&format!("const f = (it) => {{ it = Math.max({tall}); return big().byteLength }}"), "f(big())"),
+        ("const f = (it) => { it = 0; return big().byteLength }", &format!("Math.max({tall} f(big()))")),
+        ("const f = (it) => { (() => it = 0)(); return big().byteLength }", "f(big())"),
+        ("const o = { f(_, it, ...rest) { it = 0; return big().byteLength } }", "o.f(o, big(), 1)"),
+        ("class A { constructor(it) { it = 0; this.n = big().byteLength } }", "new A(big()).n"),
+    ] {
+        let source = format!("const big = () => new ArrayBuffer(36e6); {callee}; const go = () => {call}");
+        assert_eq!(outcome_of_both(&source), "36000000", "{callee}");
+    }
+}
+
+#[test]
+fn an_array_whose_length_is_fixed_gets_no_element() {
+    let source = "function go() {
+        const list = [1];
+        list.push(2);
+        Object.defineProperty(list, 'length', { writable: false });
+        try { list[2] = 3 } catch (error) { return [error.name, list] } }";
+    assert_eq!(outcome_of_both(source), r#"["TypeError",[1,2]]"#);
+}
+
+#[test]
+fn the_keys_of_dropped_objects_are_freed() {
+    for key in
+        ["String(n).padEnd(2e5)", "(symbol = Symbol(), held.set(symbol, new ArrayBuffer(2e5)), symbol)"]
+    {
+        let source = format!(
+            "const held = new WeakMap(); let symbol;
+            function go() {{ let n = 0; while (n++ < 1000) ({{}})[{key}] = true; return n }}"
+        );
+        assert_eq!(outcome_of_both(&source), "1001", "{key}");
+    }
 }
 
 /// Copying it for each character would take far more than a run's second.
@@ -207,7 +317,7 @@ fn compiled_code_gives_way_and_keeps_to_the_limits() {
         ("for (let i = 0; n; i++);", "CPU time"),
         ("const f = (k) => k && f(k - 1) + f(k - 1); f(n)", "CPU time"),
         ("/(a+)+$/.test('a'.repeat(n) + 'b')", "CPU time"),
-        ("new Function('n', 'while (n);')(n)", "CPU time"),
+        ("do; while (n)", "CPU time"),
         ("for (const all = []; n;) all.push('a'.repeat(1e5) + n)", "memory"),
     ] {
         let (mut space, code) = (Space::compiled(), program(&format!("const n = payload; {body}")));

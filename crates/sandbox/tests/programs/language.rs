@@ -11,7 +11,7 @@ fn no_built_in_can_tell_how_a_long_string_was_made() {
         const calls = [];
         const methods = (owner) => Reflect.ownKeys(owner).filter((key) => key !== 'now' && typeof Object.getOwnPropertyDescriptor(owner, key).value === 'function');
         for (const owner of owners) for (const key of methods(owner)) {
-            if (['Date', 'queueMicrotask', 'fromAsync'].includes(key)) continue;
+            if (['Date', 'queueMicrotask', 'fromAsync', 'census'].includes(key)) continue;
             calls.push([key, (s) => owner[key](s)], [key, (s, t) => owner[key](s, t)], [key, (s, t) => owner[key]({ [t]: 1 }, s, s)], [key, (s) => new owner[key](s)]);
         }
         for (const make of [(s) => s, (s) => [s], () => /1/g, (s) => new Set([s]), (s) => new Map([[s, s]])])

@@ -5,6 +5,7 @@ mod compiled;
 mod compiling;
 mod context;
 mod differential;
+mod frames;
 mod globals;
 mod isolation;
 mod language;

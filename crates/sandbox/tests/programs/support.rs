@@ -21,6 +21,10 @@ pub static COMPILING: LazyLock<Sandbox> = LazyLock::new(|| {
     Sandbox::new(Config { compiling: Compiling::AtOnce, ..Config::new([7; 32], 2) }).unwrap()
 });
 
+static BLIND: LazyLock<Sandbox> = LazyLock::new(|| {
+    Sandbox::new(Config { compiling: Compiling::Blindly, ..Config::new([7; 32], 2) }).unwrap()
+});
+
 pub fn name(text: &str) -> Name {
     Name::new(text).unwrap()
 }
@@ -149,6 +153,11 @@ impl Space {
     /// Its runs are of compiled code, and have no limit of CPU time.
     pub fn compiled() -> Self {
         Self { runner: COMPILING.runner().without_cpu_limit(), rehearses: true, ..Self::new() }
+    }
+
+    /// The same, by a compiler that knows nothing about any variable.
+    pub fn compiled_blindly() -> Self {
+        Self { runner: BLIND.runner().without_cpu_limit(), ..Self::compiled() }
     }
 
     pub fn put(&mut self, id: &str, value: &str) {
