@@ -1649,6 +1649,7 @@ components:
           items: { type: object, required: [name, prefix], properties: { name: { type: string }, prefix: { type: string }, version: { type: string } } }
         source: { type: string }
         annotation: { type: string }
+        own: { type: array, items: { type: string }, description: "Which of `config`, `acceptFrom`, `can` and `limits` the space has set over those of a release or project" }
         previous: { type: object, required: [code, config], properties: { code: { type: string }, config: {} } }
 
   responses:

@@ -49,6 +49,8 @@ A leader rewrites those that are under its old key, or in plain text as in forma
 | Data | `j` | none | The triggers that a deploy has added, and those that it replaced, while the values that it was the first to follow catch up with commits that skipped triggers | by the wave in which they have caught up |
 | Data | `p` | program | Code hash, manifest, config, `acceptFrom`, `can`, `limits`, `paused`, seq of first deploy, version, annotation | on removal |
 | Data | `q` | program | The code hash and version that its last upgrade gave it, in place of those in its own row. Its manifest is then that code's | on a deploy or removal |
+| Data | `L` | program | Its two layers of settings, if a release or project has deployed it. From version 7. | when another program takes the name |
+| Data | `J` | | The last restore of the space: its run, the seq of its closing, and its latest step. From version 7. | with the space |
 | Data | `X` | program | Its bounds, if it had any when it was removed. From version 5. | when a program of that name is removed that has none |
 | Data | `S` | program | Its `acceptFrom` when it was last removed. From version 5. | never |
 | Data | `Q` | program, space | For a removed program's successor: the seq of its first deploy, and the number of its first letter there with `replyTo`. From version 5. | never |

@@ -8,7 +8,7 @@
 
 **Cost.** Undoing a deletion, or putting a space back after `give-up`, takes that option.
 
-**Left.** A first write between the command's look at an empty space and its closing is not noticed. The store could tell only with a new field in that step.
+**Left at first.** A first write between the command's look at an empty space and its closing was not noticed. From version 7 [the closing step says](a-late-step-closed-a-restored-space.md) that it needs an empty space.
 
 **Tests.** `a_restore_of_one_space_keeps_its_live_tenant` and `a_later_tenant_is_not_restored_over_an_earlier_ones_space`.
 

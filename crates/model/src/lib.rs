@@ -15,8 +15,8 @@ pub use protocol::{
 };
 pub use seams::{mark, near, prefetch, run, storage, trail};
 pub use space::{
-    backlog, bounds, config, era, event, hook, hops, index, marks, outbox, program, release, schedule,
-    triggers,
+    backlog, bounds, config, era, event, hook, hops, index, layers, lineage, marks, outbox, program, release,
+    schedule, triggers,
 };
 
 pub use basics::event_error::{EventError, EventErrorCode};

@@ -64,4 +64,7 @@ enum Kind {
     Kept(format::releases::Kept),
     Answers(tidewell_model::settings::Answers),
     Stints(format::releases::Stints),
+    Layers(tidewell_model::layers::Layers),
+    Lineage(tidewell_model::lineage::Lineage),
+    LastRestore(format::restores::LastRestore),
 }

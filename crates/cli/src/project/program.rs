@@ -90,7 +90,8 @@ pub fn send_together(client: &Client, batch: &Batch<'_>, dry_run: bool) -> Resul
             if_version: owns[at].as_ref().map(|own| own.version),
             ..programs[at].body_without(owns[at].as_ref().unwrap_or(&Own::default()), source)
         };
-        let request = Request::new(Method::PUT, format!("/v1/spaces/{}/programs", programs[0].space));
+        let request = Request::new(Method::PUT, format!("/v1/spaces/{}/programs", programs[0].space))
+            .for_one_tenant_of(&programs[0].space);
         let wish = serde_json::to_vec(&Wish { programs: batch.bodies(body), dry_run })?;
         let reply = match client.call(&request.write_unless(dry_run).body(wish)) {
             // Someone has changed one since it was read.

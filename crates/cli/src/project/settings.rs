@@ -79,16 +79,21 @@ impl Own {
             annotation: Option<String>,
             can: Option<Vec<String>>,
             limits: Option<Limits>,
+            /// Absent before a project's first deploy, and until an upgrade has been finalized.
+            own: Option<Vec<String>>,
         }
         let reply = match client.call(&Request::new(Method::GET, path)) {
             Err(error) if is_refusal(&error, "not_found") => return Ok(Self::default()),
             reply => reply?,
         };
-        let Installed { config, accept_from, annotation, can, limits } = reply.parse()?;
+        let Installed { config, accept_from, annotation, can, limits, own } = reply.parse()?;
         let bounds = Bounds { can: can.map(Some), limits };
         let config = Json::from_compact(config.get().to_owned());
         let marks = annotation.as_deref().and_then(Marks::parse).unwrap_or_default();
         let [config, accept_from, can, limits] = Field::ALL.map(|field| {
+            if let Some(own) = &own {
+                return own.iter().any(|it| it == field.name());
+            }
             let now = Settings(&config, &accept_from, &bounds).value(field);
             marks.keeps(field, now.as_ref(), project.value(field).as_ref())
         });

@@ -51,9 +51,10 @@ fn node(spaces: u64, is_refused: fn(&RestoreStep) -> bool, code: &'static str) -
     address_of(move |mut stream, _| {
         let (head, body) = read_request(&stream);
         let (status, body) = match postcard::from_bytes::<RestoreBatch>(&body) {
-            Err(_) => {
-                ("200 OK", json!({ "tenant": 0, "spaces": if head.contains("/begin") { spaces } else { 0 } }))
-            }
+            Err(_) => (
+                "200 OK",
+                json!({ "tenant": 0, "seq": 0, "spaces": if head.contains("/begin") { spaces } else { 0 } }),
+            ),
             Ok(batch) if is_refused(&batch.steps[0].1) => {
                 ("400 Bad Request", json!({ "error": { "code": code, "message": "no", "retryable": false } }))
             }
@@ -65,19 +66,23 @@ fn node(spaces: u64, is_refused: fn(&RestoreStep) -> bool, code: &'static str) -
 
 #[test]
 fn a_failed_restore_says_what_it_has_left_and_what_to_do() {
-    use RestoreStep::{Begin, PutBack as Put, Seal};
+    use RestoreStep::{Begin, Seal};
     let space = new_space();
     space.put("doc", 1);
     let backup = back_up(&space);
     let alone = ["--space", "team"];
-    let is_documents = |step: &_| matches!(step, Put(PutBack::Documents { .. }));
-    let is_inspection = |step: &_| matches!(step, Put(PutBack::Inspect { .. }));
+    let is_documents = |step: &RestoreStep| matches!(step.put_back(), Some(PutBack::Documents { .. }));
+    let is_inspection = |step: &RestoreStep| matches!(step.put_back(), Some(PutBack::Inspect { .. }));
     for (flags, node, advice) in [
-        (&alone[..], node(0, |step| *step == Put(PutBack::Close), "not_found"), "nothing was restored"),
+        (
+            &alone[..],
+            node(0, |step| step.put_back() == Some(&PutBack::Close), "not_found"),
+            "nothing was restored",
+        ),
         (&alone, node(0, is_inspection, "load_failed"), "nothing was restored"),
         (&alone, node(0, is_documents, "load_failed"), "closed and only partly restored"),
         (&alone, node(0, is_documents, "not_found"), "no longer in its hands"),
-        (&alone, node(0, |step| *step == Put(PutBack::Open), "internal"), "all was restored"),
+        (&alone, node(0, |step| step.put_back() == Some(&PutBack::Open), "internal"), "all was restored"),
         (&[], node(1, |_| false, ""), "nothing was restored: the cluster is not empty"),
         (&[], node(0, |step| *step == Begin, "bad_request"), "found another cluster"),
         (&[], node(0, |step| *step == Seal, "internal"), "unfinished; run it again"),
@@ -139,9 +144,9 @@ fn closing_a_space_waits_for_derived_values_for_longer_than_for_any_other_answer
     drop(space);
     let output = restore_at(&["--space", "team"], backup.path(), move |body| {
         let Ok(RestoreBatch { steps, .. }) = postcard::from_bytes(body) else {
-            return (200, json!({ "tenant": 0 }));
+            return (200, json!({ "tenant": 0, "seq": 0 }));
         };
-        let closes = steps[0].1 == RestoreStep::PutBack(PutBack::Close);
+        let closes = steps[0].1.put_back() == Some(&PutBack::Close);
         match closes && first_try.get_or_init(Instant::now).elapsed() < Duration::from_secs(32) {
             true => (
                 503,

@@ -52,3 +52,15 @@ fn a_projects_file_has_one_code_however_it_is_deployed() {
         assert_eq!(shell.space.get("programs/p").is(200)["code"], code, "{line}");
     }
 }
+
+#[test]
+fn an_annotation_makes_no_setting_the_spaces_own() {
+    let shell = Shell::new();
+    release(&shell, 1, json!({ "can": ["read"], "acceptFrom": ["*"] }));
+    shell.space.send("PUT programs/p", json!({ "annotation": "reviewed", "config": 1 })).is(200);
+    let program = release(&shell, 2, json!({ "can": [], "config": 2 }));
+    assert_eq!(
+        ["can", "acceptFrom", "config", "own"].map(|it| &program[it]),
+        [&json!([]), &json!([]), &json!(1), &json!(["config"])]
+    );
+}

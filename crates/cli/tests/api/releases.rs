@@ -183,7 +183,7 @@ fn a_release_keeps_its_failures_through_a_rollback_until_one_command_clears_them
     let fail = |space: &Space| space.post("fail", 0).is(422)["id"].take();
     let counts = || each(&progress(home)["releases"], "failures");
     for space in [&spaces[0], &outsider] {
-        space.send("PUT programs/p", project(0)["p"].take()).is(200);
+        space.send("PUT programs/p", project(1)["p"].take()).is(200);
         fail(space);
     }
     release(home, project(1));
@@ -327,7 +327,8 @@ fn what_a_space_has_set_stays_through_releases_that_change_equal_or_remove_it() 
     };
     let [own, plain, earlier] = ["own", "plain", "earlier"].map(|it| tenant(&home, it));
     earlier.deploy("side", "on: { go: () => 1 }");
-    earlier.send("PUT programs/p", json!({ "source": source("on: {}"), "config": { "limit": 9 } })).is(200);
+    let first = json!({ "source": project(1)["p"]["source"], "config": { "limit": 9 } });
+    earlier.send("PUT programs/p", first).is(200);
     release(&home, with(1, json!({ "limit": 1, "colour": "red" })));
     own.send("PUT programs/p", json!({ "config": { "limit": 5 }, "acceptFrom": ["friend"] })).is(200);
     let configs = || json!([&own, &plain, &earlier].map(|space| space.run("config", 0)));
@@ -464,7 +465,9 @@ fn the_longest_prefix_counts_and_only_the_admin_has_a_say() {
     assert_eq!((version(&outside), version(&inside), &progress(&home)["others"]), (3, 2, &json!(1)));
     home.delete(&format!("/v1/releases?prefix={}", prefix_of(&inner))).is(200);
     progress(&home);
-    assert_eq!(version(&inside), 3);
+    assert_eq!(version(&inside), 2);
+    release(&home, project(4));
+    assert_eq!(version(&inside), 4);
 
     let (owner, query) = (outside.as_user("ada", "deploy,operate"), format!("?prefix={}", outside.name));
     for line in ["GET /v1/releases", "DELETE /v1/releases", "PUT /v1/secrets/a", "DELETE /v1/secrets/a"] {
@@ -593,4 +596,94 @@ fn a_full_space_can_be_rolled_back_and_old_releases_are_forgotten_once_no_space_
     roll_back(&home, 16);
     assert_contains(&full.get("programs/q").is(200)["source"], "=> 16");
     assert_contains(&stuck.get("programs/q").is(200)["source"], "=> 1 ");
+}
+
+#[test]
+fn a_first_release_takes_over_from_a_project_but_replaces_no_other_program() {
+    let shell = Shell::new();
+    let (home, spaces) = (&shell.space, tenants(&shell.space, 2));
+    write_project(&shell, project(1));
+    shell.prints(&format!("deploy --space {}", spaces[0].name));
+    spaces[1].deploy("p", "on: { go: () => 'its own' }");
+    release(home, project(2));
+    assert_eq!((version(&spaces[0]), spaces[1].run("go", 0)), (2, json!("its own")));
+    assert_contains(&progress(home)["refusals"][0]["message"], "own program p");
+}
+
+#[test]
+fn a_new_space_gets_the_bounds_that_a_release_leaves_out_however_long_ago_they_were_set() {
+    let home = Space::new();
+    let (inner, mut confined) = (tenant(&home, "eu"), project(1));
+    confined["q"]["can"] = json!([]);
+    release(&home, confined);
+    release(&home, json!({ "p": project(2)["p"] }));
+    home.delete(&format!("/v1/releases?prefix={}", prefix_of(&home))).is(200);
+    for owner in [&inner, &home] {
+        release(owner, project(3));
+        assert_eq!(tenants(owner, 1)[0].get("programs/q").is(200)["can"], json!([]));
+    }
+}
+
+#[test]
+fn a_dry_run_looks_at_the_spaces_that_leave_a_trial_for_a_shorter_prefixs_release() {
+    let home = Space::new();
+    let inner = tenant(&home, "eu");
+    release(&home, project(1));
+    begin(&inner, json!({ "programs": project(2), "percent": 99.99 }));
+    let spaces = tenants(&inner, 3);
+    spaces.iter().for_each(|space| _ = space.post("later", json!("only2")));
+    let found = begin(&inner, json!({ "programs": project(2), "percent": 0.01, "dryRun": true }));
+    assert!(each(&found["stranded"], "stream").as_array().unwrap().contains(&json!("only2")), "{found}");
+}
+
+#[test]
+fn a_projects_dry_run_learns_the_tenant_of_a_reused_name() {
+    let shell = Shell::new();
+    shell.space.put("doc", 1);
+    eventually("the deletion", || (shell.space.delete("").status == 200).then_some(()));
+    write_project(&shell, project(1));
+    assert_contains(shell.prints("deploy --dry-run"), "Nothing was changed");
+}
+
+#[test]
+fn releases_are_not_held_to_the_size_of_a_space() {
+    let home = Space::once_ready(LocalCluster::start(small("--space-size 4MiB")).unwrap(), "t");
+    for number in 1..=8 {
+        let large = source(&format!("on: {{ go: () => '{}'.length + {number} }}", "x".repeat(900_000)));
+        assert_eq!(release(&home, json!({ "p": { "source": large } })), number);
+    }
+}
+
+#[test]
+fn a_space_can_be_restored_from_a_backup_with_a_program_that_an_earlier_restore_has_left_alone() {
+    let home = new_space();
+    let space = &tenants(&home, 1)[0];
+    let reading = |folder: &str| {
+        let source = source(&format!("onChange: {{ '{folder}/': () => {{}} }}"));
+        json!({ "p": { "source": source, "can": [format!("read:{folder}/")] } })
+    };
+    release(&home, reading("a"));
+    let first = back_up(&home);
+    release(&home, reading("b"));
+    home.delete(&format!("/v1/releases?prefix={}", prefix_of(&home))).is(200);
+    let restore = format!("restore --space {} --from", space.name);
+    assert_contains(stdout(&run(&home, &restore, first.path())), "was not restored");
+    stdout(&run(&home, &restore, back_up(&home).path()));
+    assert_eq!(space.get("programs/p").is(200)["can"], json!(["read:b/"]));
+}
+
+#[test]
+fn a_restored_space_has_its_releases_rights_though_that_has_exchanged_them_since_the_backup() {
+    let home = new_space();
+    let space = &tenants(&home, 1)[0];
+    let with = |word: &str| json!({ "p": { "source": source("on: {}"), "can": [format!("read:{word}/")], "acceptFrom": [word] } });
+    release(&home, with("a"));
+    let backup = back_up(&home);
+    release(&home, with("b"));
+    stdout(&run(&home, &format!("restore --space {} --from", space.name), backup.path()));
+    let program = space.get("programs/p").is(200);
+    assert_eq!(
+        json!([program["can"], program["acceptFrom"], program["own"]]),
+        json!([["read:b/"], ["b"], []])
+    );
 }

@@ -19,6 +19,7 @@ use tidewell_model::message::Issued;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::settings::{SETTINGS_BYTES, Settings};
 use tidewell_model::storage::HashRange;
+use tidewell_model::version::SEVENTH;
 use tidewell_model::{ApiError, SpaceHash, limits};
 
 use super::all_shards::ask_all_shards;
@@ -203,7 +204,11 @@ pub async fn restore(
             calls.try_next().await?;
         }
         // The later steps act only on a space that their run has closed, which a deletion ends.
-        let issued = (step == RestoreStep::PutBack(PutBack::Close)).then_some(tenant);
+        let issued = (step.put_back() == Some(&PutBack::Close)).then_some(tenant);
+        let is_new = matches!(step, RestoreStep::Planned(..) | RestoreStep::PutBack(PutBack::Layered(..)));
+        if is_new && gateway.backend.version() < SEVENTH {
+            return Err(unavailable("this node has yet to hear that the upgrade has been finalized"));
+        }
         calls.push(gateway.calls.ask_as(&space, Request::Restore(backup, step), issued));
     }
     // A step that can stop early comes alone.

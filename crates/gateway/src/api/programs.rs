@@ -8,9 +8,11 @@ use serde_json::{Map, Value, json};
 use tidewell_model::bounds::{BoundsChange, Can, Deployer, Limits};
 use tidewell_model::ids::excerpt;
 use tidewell_model::index::IndexSpec;
+use tidewell_model::marks::Field;
 use tidewell_model::program::{Code, PREDECESSOR_LINGERS, Program, check_size, is_sender};
+use tidewell_model::release::{ReleaseAnswer, ReleaseRequest};
 use tidewell_model::request::{CodeRef, Request, Response};
-use tidewell_model::version::SIXTH;
+use tidewell_model::version::{SEVENTH, SIXTH};
 use tidewell_model::{ApiError, CodeHash, ErrorCode, Json, Name, Seq, Text, limits};
 
 use super::project::Sourced;
@@ -86,6 +88,9 @@ struct Shown<'a> {
     source: Option<&'a str>,
     #[serde(skip_serializing_if = "str::is_empty")]
     annotation: &'a str,
+    /// The settings that hide those of its release or project.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    own: Option<Vec<&'static str>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     previous: Option<ShownPrevious<'a>>,
 }
@@ -128,6 +133,7 @@ impl<'a> Shown<'a> {
             hooks: &program.manifest.hooks,
             source: None,
             annotation: "",
+            own: None,
             previous: None,
         }
     }
@@ -237,10 +243,29 @@ pub async fn get(scope: &Scope<'_>, program: &str) -> Answer {
     } else {
         source
     };
+    let own = own_settings(scope, &name).await?;
     let previous = previous.as_deref().map(|(code, config)| ShownPrevious { code: code.to_string(), config });
-    let shown =
-        Shown { source: Some(&source), annotation: &annotation, previous, ..Shown::new(&name, &program) };
+    let shown = Shown {
+        source: Some(&source),
+        annotation: &annotation,
+        own,
+        previous,
+        ..Shown::new(&name, &program)
+    };
     read_version(scope, &name, version, ok(&shown))
+}
+
+/// It may be newer than the program that was read, whose version is then out of date.
+async fn own_settings(scope: &Scope<'_>, program: &Name) -> Result<Option<Vec<&'static str>>, ApiError> {
+    if scope.gateway.backend.version() < SEVENTH {
+        return Ok(None);
+    }
+    match scope.ask(Request::Releases(Box::new(ReleaseRequest::Own(program.clone())))).await? {
+        Response::Releases(ref answer) if let ReleaseAnswer::Own(own) = &**answer => {
+            Ok(own.as_ref().map(|all| all.iter().copied().map(Field::name).collect()))
+        }
+        _ => Err(wrong_response()),
+    }
 }
 
 pub async fn list(scope: &Scope<'_>) -> Answer {

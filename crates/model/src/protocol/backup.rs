@@ -14,11 +14,12 @@ use serde::{Deserialize, Serialize};
 use crate::bounds::Bounds;
 use crate::era::Era;
 use crate::following::{BackupNotice, FollowerId, LogCursor};
+use crate::layers::Layers;
 use crate::program::Code;
 use crate::request::Selection;
 use crate::storage::{HashRange, Table};
 use crate::{
-    ApiError, DocId, Doubt, ErrorCode, Json, Leadership, Millis, Name, NodeId, SpaceHash, Text, UnixMs,
+    ApiError, DocId, Doubt, ErrorCode, Json, Leadership, Millis, Name, NodeId, Seq, SpaceHash, Text, UnixMs,
 };
 
 pub const LONGEST_HOLD: Millis = 3_000;
@@ -214,7 +215,23 @@ pub enum RestoreStep {
     PutBack(PutBack),
     /// Writes nothing, and comes alone. The answer is one of [`found`], or none if the restore has not begun here.
     Probe,
+    /// As `PutBack`, but refused once the space has left the state that it was planned from. From version 7.
+    Planned(Plan, Box<PutBack>),
 }
+
+/// What a step in restoring one space was planned from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Plan {
+    /// `Close` is refused with `VersionMismatch` if a restore has closed the space after this seq.
+    pub seen: Seq,
+    /// The backup has a later tenant, so `Close` is refused if the space is in use.
+    pub needs_vacancy: bool,
+    /// It rises from step to step of a run. Steps that do not depend on each other may share one.
+    pub number: u64,
+}
+
+/// Why a space that has to be empty cannot be restored.
+pub const HAS_EARLIER_TENANT: &str = "the backup has a later tenant, who would get the logs and pending work of the present one; delete the space first";
 
 /// What a probe finds.
 pub mod found {
@@ -232,7 +249,7 @@ pub const STILL_PENDING: char = '+';
 pub enum PutBack {
     /// From then on it runs nothing, and refuses clients and effects.
     Close,
-    /// Removes all others, and the keys of the webhooks that have been handled.
+    /// Removes all others but the release's, and the keys of the webhooks that have been handled.
     KeepOnly {
         programs: BTreeSet<Name>,
         secrets: BTreeSet<Name>,
@@ -253,6 +270,27 @@ pub enum PutBack {
     Inspect {
         after: Option<DocId>,
     },
+    /// As `Program`, whose marks it need not go by. From version 7.
+    Layered(SavedProgram, Box<Layers>),
+}
+
+impl PutBack {
+    pub fn under(self, plan: Option<Plan>) -> RestoreStep {
+        match plan {
+            Some(plan) => RestoreStep::Planned(plan, Box::new(self)),
+            None => RestoreStep::PutBack(self),
+        }
+    }
+}
+
+impl RestoreStep {
+    pub fn put_back(&self) -> Option<&PutBack> {
+        match self {
+            Self::PutBack(step) => Some(step),
+            Self::Planned(_, step) => Some(step),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -22,6 +22,8 @@ pub enum Topic {
     Feeds,
     Issuers,
     Answers,
+    /// From version 7.
+    Lineages,
 }
 
 /// What a topic has under each name. Its layout is stored, so its crate pins it.

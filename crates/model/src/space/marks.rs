@@ -1,12 +1,12 @@
-//! Which of a program's settings are its project's, as `tidewell deploy` writes that into the annotation.
+//! How a project's deploy says which of its values are the project's: by a word for each setting in the annotation.
 //!
-//! Each setting has a word there: the hash of the project's value, or `own` once the space has been given another.
-//! The store keeps each word with its setting, whoever changes that. It leaves any other annotation alone.
+//! That is the hash of the project's value, or `own` where the space keeps another. The store goes by a program's
+//! [layers](crate::layers), and writes the marks from those. It leaves any other annotation alone.
 
 use std::fmt;
 
-use crate::bounds::Limits;
-use crate::program::Program;
+use serde::{Deserialize, Serialize};
+
 use crate::{CodeHash, Json};
 
 const OWN: &str = "own";
@@ -14,7 +14,7 @@ const OWN: &str = "own";
 const UNSET: &str = "-";
 const HASH_DIGITS: usize = 16;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Field {
     Config,
     AcceptFrom,
@@ -25,14 +25,13 @@ pub enum Field {
 impl Field {
     pub const ALL: [Self; 4] = [Self::Config, Self::AcceptFrom, Self::Can, Self::Limits];
 
-    /// As a project spells it. `None` is the lack of a bound.
-    pub fn value_in(self, Program { config, accept_from, bounds, .. }: &Program) -> Option<Json> {
-        match self {
-            Self::Config => Some(config.clone()),
-            Self::AcceptFrom => Some(Json::of(accept_from)),
-            Self::Can => bounds.can.as_ref().map(|can| Json::of(&can.texts())),
-            Self::Limits => bounds.cpu_ms.map(|it| Json::of(&Limits { cpu_ms: Some(it) })),
-        }
+    pub fn is_bound(self) -> bool {
+        matches!(self, Self::Can | Self::Limits)
+    }
+
+    /// As users write it.
+    pub fn name(self) -> &'static str {
+        ["config", "acceptFrom", "can", "limits"][self as usize]
     }
 }
 
@@ -63,7 +62,12 @@ impl Marks {
         words.iter().all(is_mark).then(|| Self(words.map(String::from)))
     }
 
-    /// Whether the space's present value stays, although the project has `new`. The lack of a bound never does.
+    pub fn names(&self, field: Field, value: &Json) -> bool {
+        self.0[field as usize] == hash(value)
+    }
+
+    /// Where only marks tell: whether the space's present value stays, although the project has `new`. The lack of a bound
+    /// never does.
     pub fn keeps(&self, field: Field, now: Option<&Json>, new: Option<&Json>) -> bool {
         let mark = &self.0[field as usize];
         now.is_some_and(|now| mark == OWN || !(*mark == hash(now) || new == Some(now)))
@@ -76,10 +80,6 @@ impl Marks {
     /// Marks the setting as the project's, unless that leaves it out.
     pub fn follow(&mut self, field: Field, projects: Option<&Json>) {
         projects.inspect(|value| self.0[field as usize] = hash(value));
-    }
-
-    pub fn take_from(&mut self, other: &Self, field: Field) {
-        self.0[field as usize].clone_from(&other.0[field as usize]);
     }
 }
 

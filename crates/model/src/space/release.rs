@@ -10,6 +10,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::lineage::{LeftOut, Lineage};
+use crate::marks::Field;
 use crate::program::{Code, Manifest, Program};
 use crate::request::Secret;
 use crate::settings::{Setting, Topic};
@@ -131,24 +133,38 @@ impl Rollout {
 
 /// By prefix. Where several fit a space, the longest that has something for it counts.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Rollouts(pub BTreeMap<Text, Rollout>);
+pub struct Rollouts {
+    pub by_prefix: BTreeMap<Text, Rollout>,
+    pub lineages: BTreeMap<Text, Lineage>,
+}
 
 impl Rollouts {
     pub fn of(settings: &crate::settings::Settings) -> Self {
-        Self(settings.all().collect())
+        Self { by_prefix: settings.all().collect(), lineages: settings.all().collect() }
     }
 
     /// The longest prefix first.
     fn over<'a>(&'a self, space: &Name) -> impl Iterator<Item = &'a Rollout> {
-        (0..=space.len()).rev().filter_map(move |length| self.0.get(&space[..length]))
+        (0..=space.len()).rev().filter_map(move |length| self.by_prefix.get(&space[..length]))
     }
 
     pub fn cover(&self, space: &Name) -> bool {
-        !self.0.is_empty() && self.over(space).next().is_some()
+        !self.by_prefix.is_empty() && self.over(space).next().is_some()
     }
 
     pub fn release_for(&self, space: &Name) -> Option<&Arc<Release>> {
         self.over(space).find_map(|rollout| rollout.release_for(space))
+    }
+
+    /// The same for a space that has this prefix's release, or with the number 0 none.
+    pub fn release_after(&self, space: &Name, prefix: &str, number: u64) -> Option<&Arc<Release>> {
+        let end = self.lineages.get(prefix).and_then(|it| it.last_end.as_ref());
+        let end = end.filter(|end| (1..=end.last_number).contains(&number));
+        self.release_for(space).filter(|it| end.is_none_or(|end| !end.ids_in_force.contains(&it.id)))
+    }
+
+    pub fn left_out_by(&self, release: &Release) -> Option<&LeftOut> {
+        self.lineages.get(&release.prefix)?.left_out.get(&release.id)
     }
 
     pub fn secret_for(&self, space: &Name, name: &Name) -> Option<&Bytes> {
@@ -156,11 +172,11 @@ impl Rollouts {
     }
 
     pub fn codes(&self) -> BTreeSet<CodeHash> {
-        self.0.values().flat_map(Rollout::releases).flat_map(|release| release.codes()).collect()
+        self.by_prefix.values().flat_map(Rollout::releases).flat_map(|release| release.codes()).collect()
     }
 }
 
-/// From version 6. All but the last two are for the library. Each says which [`ReleaseAnswer`] it gets.
+/// From version 6. All but the rehearsals, `Stranded` and `Own` are for the library. Each says which [`ReleaseAnswer`] it gets.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReleaseRequest {
     /// `Done`. It is kept at least until the next release is added.
@@ -180,6 +196,12 @@ pub enum ReleaseRequest {
     Rehearse(Arc<Release>),
     /// `Stranded`, if the space got these programs. A release also removes the others of the one before it.
     Stranded { programs: BTreeMap<Name, Manifest>, is_release: bool },
+    /// As `Add`, but a new one is refused with `VersionMismatch` unless the prefix's last number is `last`. From version 7.
+    AddNext { prefix: Text, programs: Programs, after: u64, in_use: Option<BTreeSet<u64>>, last: u64 },
+    /// As `Rehearse`, for a release that is no rollback. From version 7.
+    RehearseLeavingOut(Arc<Release>, LeftOut),
+    /// `Own`. From version 7.
+    Own(Name),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -193,6 +215,8 @@ pub enum ReleaseAnswer {
     Stranded(Vec<Stranded>, bool),
     /// With the shard's last hash, and how many lanes its leader has.
     Tally(Tally, (SpaceHash, usize)),
+    /// The settings that a space has given its program, if a release or project has deployed that.
+    Own(Option<Vec<Field>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -310,8 +334,8 @@ mod tests {
     #[test]
     fn the_longest_prefix_counts_where_it_has_a_release_for_the_space() {
         let (mut rollouts, half) = (Rollouts::default(), Share::of_percent(50.0).unwrap());
-        rollouts.0.entry("t-".into()).or_default().begin(release("t-", 1), Share::ALL);
-        rollouts.0.entry("t-eu-".into()).or_default().begin(release("t-eu-", 1), half);
+        rollouts.by_prefix.entry("t-".into()).or_default().begin(release("t-", 1), Share::ALL);
+        rollouts.by_prefix.entry("t-eu-".into()).or_default().begin(release("t-eu-", 1), half);
         for space in spaces("t-eu-") {
             let prefix = &rollouts.release_for(&space).unwrap().prefix;
             assert_eq!(prefix, if half.has(&space) { "t-eu-" } else { "t-" });

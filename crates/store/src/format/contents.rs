@@ -1,15 +1,17 @@
 //! What the rows of a backup mean, for the commands that read one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_model::backup::{SavedProgram, StoredRow};
 use tidewell_model::event::{EventId, Source};
+use tidewell_model::layers::Layers;
 use tidewell_model::outbox::{Letter, Parcel};
 use tidewell_model::release::Rollout;
 use tidewell_model::settings::Settings;
 use tidewell_model::storage::Table;
-use tidewell_model::{ApiError, DocId, HashMap, Json, Name, Seq, SpaceHash, Tenant};
+use tidewell_model::{ApiError, CodeHash, DocId, HashMap, Json, Name, Seq, SpaceHash, Tenant};
 
+use super::layers::{LAYERS, unlayered};
 use super::releases::{ADOPTED, SETTINGS};
 use super::rows::{
     Again, CARRIED, CODE, DEFERRED_CHANGES, DELETION_KEYS, DOCS, DUE_TIMERS, EARLY_TOKENS, EVENTS, FAILURES,
@@ -86,6 +88,8 @@ pub fn holds_plain_secret(table: Table, key: &[u8], value: &[u8]) -> bool {
 pub struct Contents {
     pub documents: BTreeMap<DocId, Json>,
     pub programs: Vec<SavedProgram>,
+    /// Those of each program.
+    pub layers: BTreeMap<Name, Layers>,
     /// Still encrypted.
     pub secrets: BTreeMap<Name, StoredRow>,
     /// Its header, and the rows that keep the requests and tokens of the name's former tenants out.
@@ -120,22 +124,20 @@ impl Contents {
             CODE.tag,
             SECRETS.tag,
             ADOPTED.tag,
+            LAYERS.tag,
         ];
         *table == Table::Spaces
             || (*table == Table::Data && key.first().is_some_and(|tag| tags.contains(tag)))
     }
 
-    /// The code that a space's rows of those kinds leave to the library. Its rows there must be added to them.
-    pub fn shared_code(setup: &[StoredRow]) -> impl Fn(&StoredRow) -> bool + use<> {
-        let adopted = setup.iter().find_map(|row| Some(read(&ADOPTED, row).ok()??.1)).unwrap_or_default();
-        move |row| {
-            let hash = CODE.own_key(row.table, &row.key).and_then(|key| key.try_into().ok());
-            hash.is_some_and(|hash| adopted.shares(tidewell_model::CodeHash(hash)))
-        }
-    }
-
-    pub fn names_a_release(row: &StoredRow) -> bool {
-        ADOPTED.own_key(row.table, &row.key).is_some()
+    /// Finds the code that a space's rows of those kinds leave to the library, if there is any. Its rows there must be added.
+    pub fn shared_code(setup: &[StoredRow]) -> Option<impl Fn(&StoredRow) -> bool + use<>> {
+        let code_in = |row: &StoredRow| Some(CodeHash(CODE.own_key(row.table, &row.key)?.try_into().ok()?));
+        let deployed = setup.iter().filter_map(|row| Some(read(&PROGRAMS, row).ok()??.1.program.code));
+        let mut lacking = BTreeSet::from_iter(deployed);
+        setup.iter().filter_map(code_in).for_each(|code| _ = lacking.remove(&code));
+        (!lacking.is_empty())
+            .then_some(move |row: &StoredRow| code_in(row).is_some_and(|it| lacking.contains(&it)))
     }
 
     pub fn of(rows: Vec<StoredRow>) -> std::result::Result<Self, ApiError> {
@@ -144,7 +146,7 @@ impl Contents {
 
     fn gather(rows: Vec<StoredRow>) -> Result<Self> {
         let (mut contents, mut sources, mut programs) = (Self::default(), HashMap::default(), Vec::new());
-        let (mut deleted_at, mut upgrades) = (0, HashMap::default());
+        let (mut deleted_at, mut upgrades, mut layers) = (0, HashMap::default(), HashMap::default());
         for row in rows {
             super::check_format(&row.value)?;
             if row.table == Table::Spaces {
@@ -156,8 +158,10 @@ impl Contents {
                 || read(&EARLY_TOKENS, &row)?.is_some_and(|(_, seen_at)| seen_at < deleted_at)
             {
                 contents.of_former_tenants.push(row);
-            } else if Self::names_a_release(&row) {
+            } else if ADOPTED.own_key(row.table, &row.key).is_some() {
                 contents.release = Some(row);
+            } else if let Some(key) = LAYERS.own_key(row.table, &row.key) {
+                layers.extend(name_in(key).zip(decode::<Layers>(&row.value)));
             } else if HOOK_KEYS.own_key(row.table, &row.key).is_some() {
                 contents.hook_keys.push((HOOK_KEYS.decode(&row.value).unwrap_or_default().0, row));
             } else if let Some((key, doc)) = read(&DOCS, &row)? {
@@ -177,10 +181,14 @@ impl Contents {
                 contents.pending.extend(words.map(|words| (words, row)));
             }
         }
+        let adopted =
+            contents.release.iter().find_map(|row| ADOPTED.decode(&row.value).ok()).unwrap_or_default();
         for (name, installed) in programs {
             let Installed { program, annotation, .. } = installed;
             let hash = upgrades.get(&name).map_or(program.code, |upgrade| upgrade.code);
             let code = sources.get(&hash).ok_or(CODE.malformed())?.clone();
+            let from_marks = || unlayered::of_program(&program, &annotation, adopted.live(&name));
+            contents.layers.insert(name.clone(), layers.remove(&name).unwrap_or_else(from_marks));
             let (config, accept_from, bounds) = (program.config, program.accept_from, program.bounds);
             contents.programs.push(SavedProgram { name, code, config, accept_from, bounds, annotation });
         }

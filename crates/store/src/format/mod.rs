@@ -6,12 +6,14 @@ mod header;
 mod header_rows;
 pub mod index_errors;
 mod keys;
+pub mod layers;
 #[cfg(feature = "next")]
 pub mod next;
 mod old;
 mod reader;
 pub mod releases;
 pub mod replay;
+pub mod restores;
 pub mod rows;
 pub mod usage;
 

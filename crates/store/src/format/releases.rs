@@ -36,7 +36,7 @@ impl Row for Kept {}
 pub struct Adoption {
     pub prefix: Text,
     pub number: u64,
-    /// It is 0 once the space has been put back from a backup, and so has to take its release anew.
+    /// Release 0.6.0 made it 0 when it put the space back from a backup.
     pub id: u64,
     /// The release's programs that the space has since removed, or given other code.
     pub patched: BTreeSet<Name>,
@@ -79,7 +79,7 @@ pub struct AdoptedProgram {
     /// The release's. The space need not have a row with it.
     pub code: CodeHash,
     pub config: Json,
-    /// What the space has laid over that.
+    /// What the space has laid over that. From version 7, this and `parked` are in the row of its layers.
     pub own_config: Option<Json>,
     /// A later release has removed the program, which had these settings and marks. They wait for a rollback.
     pub parked: Option<(Program, Text)>,

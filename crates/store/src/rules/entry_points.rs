@@ -3,13 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidewell_model::backup::RestoreStep;
-use tidewell_model::bounds::{Access, Bounds};
+use tidewell_model::backup::{RestoreStep, SavedProgram};
+use tidewell_model::bounds::Access;
 use tidewell_model::bulk::{Batch, Cleared, Clearing, Remedy};
 use tidewell_model::event::{Event, EventId, EventStatus, Failure, LogLine, Outcome, ReplyTo};
 use tidewell_model::feed::Change;
 use tidewell_model::hook::Delivery;
 use tidewell_model::hops::Hops;
+use tidewell_model::layers::Layers;
+use tidewell_model::lineage::LeftOut;
 use tidewell_model::outbox::{HttpRequest, Letter, Mark, OutboxRow, Parcel, RowPlace};
 use tidewell_model::program::{Code, Manifest, Program};
 use tidewell_model::release::{Programs, Release};
@@ -27,7 +29,7 @@ use tidewell_model::{
     ApiError, Cause, CodeHash, DocId, EventError, Json, Leadership, Millis, Name, Seq, Tenant, Text, UnixMs,
 };
 
-use crate::format::releases::{Adopted, Adoption};
+use crate::format::releases::Adoption;
 use crate::format::rows::{
     Farewell, FirstAnswer, Joining, KeyUse, OutboxEnds, PendingRequest, RequestKey, StoredSecret, Timer,
     TimerKey,
@@ -35,10 +37,12 @@ use crate::format::rows::{
 use crate::format::{Barrier, Side};
 use crate::problem::Result;
 use crate::rules::deletion::Erasure;
+use crate::rules::direct::adoption::Move;
 use crate::rules::direct::barrier::Telling;
 use crate::rules::direct::changes::Changes;
 use crate::rules::direct::clearing::Step;
 use crate::rules::direct::merges::Lags;
+use crate::rules::direct::put_back::Progress;
 use crate::rules::direct::triggers::Firings;
 use crate::rules::effects::http::{DueRequests, Started};
 use crate::rules::effects::outbox::Trim;
@@ -323,23 +327,24 @@ entry_points! {
         ) -> Result<std::result::Result<Response, ApiError>>;
     }
     Programs {
-        pub fn adopt(release: &Release) -> Result<Adoption>;
-        pub fn rehearse_adoption(release: &Release) -> Result<()>;
+        pub fn adopt() -> Result<Adoption>;
+        pub fn rehearse_adoption(release: Arc<Release>, left_out: Option<&LeftOut>) -> Result<()>;
         pub fn check_query(program: &Name, query: &Name) -> Result<()>;
         pub fn rehearse_deploy(deploys: Vec<Request>) -> Result<()>;
         pub fn shelve(code: &Arc<Code>) -> Result<()>;
         pub fn add_release(
-            prefix: Text, programs: Programs, after: u64, in_use: Option<BTreeSet<u64>>
+            prefix: Text, programs: Programs, after: u64, in_use: Option<BTreeSet<u64>>, seen: Option<u64>
         ) -> Result<Arc<Release>>;
         pub fn copy_settings(settings: &Settings) -> Result<()>;
-        pub(super) fn put_adoption_back(saved: Option<Adopted>) -> Result<()>;
+        pub(super) fn plan_move() -> Result<Option<Move>>;
+        pub(super) fn make_move(next: Move) -> Result<()>;
+        pub(super) fn take_program_back(name: Name) -> Result<()>;
+        pub(super) fn put_program_back(saved: SavedProgram, layers: Layers) -> Result<Option<&'static str>>;
         pub(super) fn check_customer(name: &Name, code: Option<&CodeRef>) -> Result<()>;
         pub(super) fn deploy(deploys: Vec<Request>) -> Result<(Vec<CodeHash>, Seq)>;
         pub(super) fn upgrade(from: CodeHash, to: &Arc<Code>) -> Result<Seq>;
         pub(super) fn remove_program(name: Name) -> Result<Seq>;
         pub(super) fn was_removed_confined(name: &Name) -> Result<bool>;
-        pub(super) fn bounds_at_removal(name: &Name) -> Result<Bounds>;
-        pub(super) fn forget_previous(name: &Name) -> Result<()>;
         pub(super) fn uncount_failure(number: u64);
         pub(super) fn successor_since(program: &Name) -> Result<Option<Seq>>;
         pub(super) fn note_question(program: &Name, target: &Name, number: u64) -> Result<()>;
@@ -450,7 +455,7 @@ entry_points! {
         pub(super) fn is_for_former_tenant(source: &Name, parcel: &Parcel) -> Result<bool>;
     }
     Restore {
-        pub fn take_step(backup: u64, step: RestoreStep, searched: &mut Seq) -> Result<Option<Text>>;
+        pub fn take_step(backup: u64, step: RestoreStep, progress: &mut Progress) -> Result<Option<Text>>;
     }
     Ageing {
         pub fn invent(past: &Past) -> Result<()>;

@@ -29,6 +29,7 @@ pub use deletion::{Erasure, being_deleted};
 pub use direct::barrier::{can_stop_a_program, values_are_behind};
 pub use direct::clearing::Step as ClearingStep;
 pub use direct::deploy::no_such_program;
+pub use direct::put_back::Progress;
 pub use edit::{Edit, MAX_WRITTEN_BYTES, Setting, Subject, Yield};
 pub use effects::attempts::SHORT_BACKOFF;
 pub use effects::dates::{AFTER_ALL_DATES, CLEAR_GAP};

@@ -7,8 +7,8 @@ use tidewell_model::backup::{RestoreStep, Restoring, StoredRow, found};
 use tidewell_model::storage::Table;
 use tidewell_model::{ErrorCode, Millis, Name, Seq, Text};
 
-use super::Edit;
 use super::events::idempotency::KeyClaim;
+use super::{Edit, Progress};
 use crate::format::contents::secrets_in;
 use crate::format::rows::{
     DOCS, FAULTS, HOOK_KEY_AGES, HOOK_KEYS, PERIODS, PROGRAMS, RECEIPTS, SIZE, STAMPED_KEYS,
@@ -41,8 +41,13 @@ impl<P> Edit<'_, P> {
 }
 
 impl Edit<'_, part::Restore> {
-    /// See [`Self::put_back`] for the answer, and for `searched`.
-    pub fn take_step(&mut self, backup: u64, step: RestoreStep, searched: &mut Seq) -> Result<Option<Text>> {
+    /// See [`Self::put_back`] for the answer.
+    pub fn take_step(
+        &mut self,
+        backup: u64,
+        step: RestoreStep,
+        progress: &mut Progress,
+    ) -> Result<Option<Text>> {
         let is_sealed = self.header.cold.life.restoring == Some(Restoring::Sealed(backup));
         let is_begun = is_sealed || self.header.cold.life.restoring == Some(Restoring::Begun(backup));
         // A name that has only keys looks blank even once it is open.
@@ -58,7 +63,8 @@ impl Edit<'_, part::Restore> {
             rows.iter().try_for_each(|row| self.check_version(&row.value))?;
         }
         match step {
-            RestoreStep::PutBack(step) => return self.put_back(backup, step, searched),
+            RestoreStep::PutBack(step) => return self.put_back(backup, None, step, progress),
+            RestoreStep::Planned(plan, step) => return self.put_back(backup, Some(plan), *step, progress),
             RestoreStep::Probe if is_begun => {
                 let is_written = self.has_any(&DOCS)? || self.has_any(&PROGRAMS)?;
                 return Ok(Some(if is_written { found::WRITTEN } else { found::BEGUN }.into()));

@@ -74,6 +74,11 @@ impl Snapshot<'_> {
             }
             ReleaseRequest::History(prefix) => ReleaseAnswer::History(self.history(prefix, u64::MAX)?),
             ReleaseRequest::Stranded { programs, is_release } => self.stranded_by(programs, *is_release)?,
+            ReleaseRequest::Own(name) => {
+                let adopted = absent_if_malformed(self.rows.get(&ADOPTED, &()))?.unwrap_or_default();
+                let layers = self.rows.layers(name, self.rows.program(name)?.as_ref(), &adopted)?;
+                ReleaseAnswer::Own(layers.and_then(|it| it.own_fields()))
+            }
             _ => return Ok(None),
         }))
     }

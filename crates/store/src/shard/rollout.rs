@@ -1,6 +1,9 @@
 //! Brings a lane's spaces to the releases that the settings name: those in use one after another, in spare time, and a new
 //! one with its first call. All that it keeps follows from the settings and the spaces' rows, so any leader can go on.
 
+use std::sync::Arc;
+
+use tidewell_model::hook::Delivery;
 use tidewell_model::outbox::OutboxRow;
 use tidewell_model::program::sender_name;
 use tidewell_model::release::{Release, ReleaseAnswer, Rollouts, Tally};
@@ -71,7 +74,7 @@ impl RolloutState {
         let has_refused = |space: &Name| {
             let refusal = self.standings.get(space).and_then(|it| it.refusal.as_deref());
             refusal
-                .zip(self.rollouts.release_for(space))
+                .zip(self.wanted(space))
                 .is_some_and(|((id, error), wanted)| *id == wanted.id && !error.code.is_retryable())
         };
         self.due.iter().map(|(_, space)| space).find(|space| !has_refused(space))
@@ -81,15 +84,23 @@ impl RolloutState {
         self.has_news || self.copy_at.is_some_and(|at| at <= time) || self.due.first_due(time).is_some()
     }
 
+    /// The release that a space is to have.
+    fn wanted(&self, space: &Name) -> Option<&Arc<Release>> {
+        match self.standings.get(space).and_then(|it| it.adoption.as_ref()) {
+            Some(Adoption { prefix, number, .. }) => self.rollouts.release_after(space, prefix, *number),
+            None => self.rollouts.release_for(space),
+        }
+    }
+
     fn is_current(&self, space: &Name) -> bool {
         self.standings.get(space).is_some_and(|standing| {
             let id = standing.adoption.as_ref().map(|it| it.id);
-            self.rollouts.release_for(space).is_none_or(|wanted| id == Some(wanted.id))
+            self.wanted(space).is_none_or(|wanted| id == Some(wanted.id))
         })
     }
 }
 
-/// Whether a space that is not in use needs its release for this. A stranger's webhook never does.
+/// Whether a space that is not in use needs its release for this.
 fn needs_programs(request: &Request, release: &Release, may_read: bool) -> bool {
     match request.unguarded() {
         Request::Post { program, .. } => release.programs.contains_key(program),
@@ -103,10 +114,14 @@ fn needs_programs(request: &Request, release: &Release, may_read: bool) -> bool 
     }
 }
 
+fn was_never_deleted(header: &Header) -> bool {
+    header.cold.life.deletion.is_none_or(|it| it.seq == 0)
+}
+
 impl Shard {
     pub(super) fn note_rollouts(&mut self, settings: &Settings) {
         let (new, library, state) = (Rollouts::of(settings), Name::library().space_hash(), &mut self.rollout);
-        let mut secrets = new.0.values().flat_map(|it| it.secrets.values());
+        let mut secrets = new.by_prefix.values().flat_map(|it| it.secrets.values());
         state.has_secrets_to_reencrypt = secrets.any(|row| self.config.keyring.is_behind(row));
         // A shard that opens has no spaces yet, and each is due as it is taken in.
         state.has_news |= new != state.rollouts && self.overview.spaces() > 0;
@@ -126,7 +141,7 @@ impl Shard {
     pub(super) fn line_up_for_releases(&mut self, now: Millis) {
         let state = &mut self.rollout;
         if std::mem::take(&mut state.has_news) {
-            let prefixes = Vec::from_iter(state.rollouts.0.keys().cloned());
+            let prefixes = Vec::from_iter(state.rollouts.by_prefix.keys().cloned());
             for space in prefixes.iter().flat_map(|prefix| self.overview.under(prefix)) {
                 if !state.is_current(space) {
                     state.due.set(space, Some(now + HEAD_START_OF_EXECUTORS));
@@ -163,10 +178,13 @@ impl Shard {
         let (state, pause) =
             (&mut self.rollout, if error.code.is_retryable() { AGAIN_SOON } else { AGAIN_AFTER_A_REFUSAL });
         state.due.set(space, Some(context.now.mono + pause));
-        if let Some((standing, wanted)) =
-            state.standings.get_mut(space).zip(state.rollouts.release_for(space))
+        let may_wait = error.code.is_retryable();
+        if let Some((id, standing)) = state.wanted(space).map(|it| it.id).zip(state.standings.get_mut(space))
         {
-            standing.refusal = Some(Box::new((wanted.id, error)));
+            standing.refusal = Some(Box::new((id, error)));
+        }
+        if may_wait {
+            self.line_up_release(context, space);
         }
     }
 
@@ -188,21 +206,23 @@ impl Shard {
     }
 
     fn adopt(&mut self, context: &mut Context<'_>, space: &Name) -> Result<()> {
-        let Some(release) = self.rollout.rollouts.release_for(space).cloned() else { return Ok(()) };
-        let adoption = Some(self.edit(context, space, |edit| edit.programs().adopt(&release))?);
+        let adoption = Some(self.edit(context, space, |edit| edit.programs().adopt())?);
         self.rollout.standings.insert(space.clone(), Standing { adoption, refusal: None });
         Ok(())
     }
 
     /// Gives a space that is not in use its release, if `needs_it` says so.
-    fn begin_with_release(
+    pub(super) fn begin_with_release(
         &mut self,
         context: &mut Context<'_>,
         space: &Name,
         needs_it: impl FnOnce(&Release, &Header) -> bool,
     ) -> Result<()> {
         let state = &self.rollout;
-        if state.rollouts.0.is_empty() || state.standings.contains_key(space) || *space == Name::library() {
+        if state.rollouts.by_prefix.is_empty()
+            || state.standings.contains_key(space)
+            || *space == Name::library()
+        {
             return Ok(());
         }
         let Some(release) = state.rollouts.release_for(space) else { return Ok(()) };
@@ -225,12 +245,26 @@ impl Shard {
         names_tenant: bool,
     ) -> Result<()> {
         self.begin_with_release(context, space, |release, header| {
-            needs_programs(
-                request,
-                release,
-                names_tenant || header.cold.life.deletion.is_none_or(|it| it.seq == 0),
-            )
+            needs_programs(request, release, names_tenant || was_never_deleted(header))
         })
+    }
+
+    /// The release that a webhook finds in a name that has never been used. Only a genuine one may begin the space.
+    pub(super) fn release_for_webhook(
+        &mut self,
+        context: &mut Context<'_>,
+        space: &Name,
+        delivery: &Delivery,
+    ) -> Result<Option<Arc<Release>>> {
+        let state = &self.rollout;
+        let release = state.rollouts.release_for(space).filter(|_| !state.standings.contains_key(space));
+        let Some(release) = release.filter(|it| it.programs.contains_key(&delivery.program)).cloned() else {
+            return Ok(None);
+        };
+        let is_unused = self
+            .spaces
+            .read(context.txn, space, |header, _| !header.cold.life.is_in_use && was_never_deleted(header))?;
+        Ok(is_unused.then_some(release))
     }
 
     /// Only a letter that the release would take begins a space.
@@ -288,7 +322,8 @@ impl Shard {
                     tally.releases.entry(number).or_default().failures += count;
                 }
             }
-            let wanted = state.rollouts.release_for(space).filter(|it| it.prefix == *prefix);
+            // One that leaves for the release of a shorter prefix is moving too.
+            let wanted = state.wanted(space).filter(|it| it.prefix == *prefix || taken.is_some());
             let Some(wanted) = wanted.filter(|wanted| adoption.as_ref().is_none_or(|it| it.id != wanted.id))
             else {
                 continue;

@@ -1,7 +1,7 @@
 //! Commits that skip triggers beside other writers, where a trigger follows a derived value.
 
 use tidewell_model::backup::{PutBack, RestoreStep};
-use tidewell_model::request::{Commit, Request};
+use tidewell_model::request::{Commit, Request, Response};
 use tidewell_model::wave::{DerivedUpdate, Verdict, Wave};
 use tidewell_model::{CodeHash, ErrorCode};
 
@@ -323,4 +323,21 @@ fn a_new_follower_hears_nothing_of_a_restore_after_another_write() {
         compute(world, &[("@p/d", "2")]);
         assert!(world.pending("a").is_empty());
     }
+}
+
+#[test]
+fn a_steady_flow_of_commits_that_skip_triggers_lets_a_release_in() {
+    let (world, settings) = (&mut World::new(Mode::Warm), &mut Default::default());
+    let [first, second] = ["first", "second"].map(|source| code(source, &["d"], &["@p/d"]));
+    crate::layers::release_to_all(world, settings, &first);
+    world.put("a", "doc", "0");
+    world.commit_wave("a", |_| {});
+    world.ok("a", change(true));
+    crate::layers::release_to_all(world, settings, &second);
+    for _ in 0..20 {
+        world.pass(100);
+        overtaken_wave(world, false, &[true], &mut Vec::new());
+    }
+    let programs = world.ok("a", Request::Programs { after: None, limit: 1 });
+    assert_eq!(crate::expect!(Response::Programs, programs).items[0].1.code, second.hash);
 }

@@ -98,7 +98,7 @@ fn a_restore_waits_for_a_hold_and_a_snapshot_with_a_half_restored_space_is_refus
     }
 }
 
-fn first_page(world: &mut World) -> Answer {
+pub fn first_page(world: &mut World) -> Answer {
     let (pins, pin, range) = (Pins::new(STORE), Pin { node: STORE, id: 1 }, HashRange::ALL);
     pins::ask(world, &pins, None, PinnedRead::KeepShard(pin, range)).unwrap();
     pins::ask(

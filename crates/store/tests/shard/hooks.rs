@@ -5,13 +5,17 @@ use std::sync::Arc;
 use tidewell_model::backup::{PutBack, RestoreStep};
 use tidewell_model::event::EventId;
 use tidewell_model::hook::{Delivery, Hook, Scheme, unverified};
+use tidewell_model::lineage;
+use tidewell_model::release::{ReleaseAnswer, ReleaseRequest};
 use tidewell_model::request::{Request, Response, Secret};
 use tidewell_model::storage::Table;
+use tidewell_model::version::SEVENTH;
 use tidewell_model::{Doubt, ErrorCode, UnixMs};
 use tidewell_store::Contents;
 
 use crate::backups::{rows_of, steps_for};
 use crate::damage::spoil;
+use crate::expect;
 use crate::shorthand::*;
 use crate::timers::HOUR;
 use crate::world::*;
@@ -252,4 +256,21 @@ fn a_repeat_whose_key_is_malformed_does_not_run() {
     deliver(world, "a", "id");
     spoil(world, Table::History, "a", 'h');
     assert_eq!(code_of(world.call("a", signed(SECRET, "id", world.now.wall))), ErrorCode::LoadFailed);
+}
+
+#[test]
+fn a_genuine_webhook_begins_a_space_with_its_release_and_a_forged_one_does_not() {
+    let (world, mut settings) = (&mut World::new(Mode::Warm), Default::default());
+    let mut code = Arc::unwrap_or_clone(code("hooks", &[], &[]));
+    code.manifest.hooks = vec![Hook { stream: name("add"), scheme: Scheme::Standard, secret: name("key") }];
+    crate::layers::release_to_all(world, &mut settings, &code);
+    let encrypted =
+        world.ok("any", Request::Releases(Box::new(ReleaseRequest::Encrypt(Secret(SECRET.into())))));
+    let secret = expect!(ReleaseAnswer::Encrypted, *expect!(Response::Releases, encrypted));
+    lineage::change(&mut settings, SEVENTH, "", |rollout, _| _ = rollout.secrets.insert(name("key"), secret));
+    crate::layers::publish(world, &mut settings);
+    assert_eq!(world.call("a", signed("b3RoZXI=", "id", world.now.wall)), Err(unverified().into()));
+    assert_eq!(world.status("a").seq, 0);
+    deliver(world, "a", "id");
+    assert_eq!(world.pending("a").len(), 1);
 }

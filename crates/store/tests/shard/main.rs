@@ -24,6 +24,7 @@ mod http;
 mod intake;
 mod keys;
 mod known_keys;
+mod layers;
 mod leases;
 mod loads;
 mod notes;

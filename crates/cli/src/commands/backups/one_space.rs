@@ -1,13 +1,18 @@
 //! `tidewell restore --space`: closes a space in use, makes it what it was in a backup, and opens it again.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use serde::Deserialize;
 use serde_json::json;
-use tidewell_model::backup::{Piece, PutBack, RestoreStep, STILL_PENDING, StoredRow, VALUES_ARE_CATCHING_UP};
+use tidewell_model::backup::{
+    HAS_EARLIER_TENANT, Piece, Plan, PutBack, RestoreStep, STILL_PENDING, StoredRow, VALUES_ARE_CATCHING_UP,
+};
 use tidewell_model::storage::Table;
+use tidewell_model::version::{SEVENTH, Version};
 use tidewell_model::{DocId, Json, Name, Seq, Tenant};
 use tidewell_store::{Contents, Kind};
 use ureq::http::Method;
@@ -36,6 +41,8 @@ struct Run<'a> {
     client: Client,
     space: &'a Name,
     id: u64,
+    /// `None` until the cluster has version 7.
+    plan: Cell<Option<Plan>>,
 }
 
 /// All of a space but what can be bulky: its documents, pending work and the keys of its webhooks.
@@ -63,11 +70,17 @@ pub fn restore(
 ) -> Result<()> {
     let outline = check(source, library, &place.space).context(NOTHING)?;
     let Outline { setup, documents, .. } = &outline;
-    let mut run = Run { client: place.connection.open()?, space: &place.space, id: rand::random() };
+    let mut run = Run {
+        client: place.connection.open()?,
+        space: &place.space,
+        id: rand::random(),
+        plan: Cell::new(None),
+    };
     if !accepts_lost_secrets {
-        run.send_rows(setup.secrets.values(), RestoreStep::Check).context(NOTHING)?;
+        run.check_rows(setup.secrets.values().cloned().collect()).context(NOTHING)?;
     }
-    run.check_format(&setup.of_former_tenants[0]).context(NOTHING)?;
+    run.check_format(setup.of_former_tenants[0].value[0]).context(NOTHING)?;
+    run.plan_if_possible().context(NOTHING)?;
     run.inspect().context(NOTHING)?;
     run.settle_tenant(setup.tenant).context(NOTHING)?;
     run.close().map_err(|error| {
@@ -120,8 +133,7 @@ fn check(source: &mut Source, library: impl FnOnce() -> Result<Source>, space: &
         Ok(())
     })?;
     // The cluster may have forgotten the space's release since, or never have had it.
-    if setup.iter().any(Contents::names_a_release) {
-        let is_wanted = Contents::shared_code(&setup);
+    if let Some(is_wanted) = Contents::shared_code(&setup) {
         library()?.read("Reading its release", |pieces| {
             setup.extend(
                 pieces.iter().flat_map(|piece| &piece.rows).filter(|row| is_wanted(row)).map(detached),
@@ -157,15 +169,42 @@ fn explain(error: anyhow::Error, outcome: &'static str) -> anyhow::Error {
 impl Run<'_> {
     /// Returns where the store has stopped, if it has not taken the whole step.
     fn step(&self, step: PutBack) -> Result<Option<String>> {
-        let steps = vec![(self.space.clone(), RestoreStep::PutBack(step))];
+        let steps = vec![(self.space.clone(), step.under(self.next_plan()))];
         self.client.call(&request_for(self.id, steps)?.for_one_tenant_of(self.space))?.parse()
     }
 
-    /// Whether the cluster's version has the header's format. Under its own table it would need an empty space.
-    fn check_format(&self, header: &StoredRow) -> Result<()> {
-        let sample =
-            StoredRow { table: Table::Data, key: Default::default(), value: header.value.slice(..1) };
-        self.send_rows([&sample].into_iter(), RestoreStep::Check)
+    fn next_plan(&self) -> Option<Plan> {
+        self.plan.update(|plan| plan.map(|it| Plan { number: it.number + 1, ..it }));
+        self.plan.get()
+    }
+
+    /// Whether the space's shard has that version. A header would need an empty space under its own table.
+    fn check_format(&self, format: Version) -> Result<()> {
+        self.check_rows(vec![StoredRow {
+            table: Table::Data,
+            key: Default::default(),
+            value: vec![format].into(),
+        }])
+    }
+
+    fn plan_if_possible(&self) -> Result<()> {
+        match self.check_format(SEVENTH) {
+            Err(error) if is_refusal(&error, "bad_request") => Ok(()),
+            checked => checked.map(|()| self.plan.set(Some(Plan::default()))),
+        }
+    }
+
+    /// Notes the state that the closing is planned from.
+    fn look_at_space(&self) -> Result<()> {
+        #[derive(Deserialize)]
+        struct Status {
+            seq: Seq,
+        }
+        if let Some(plan) = self.plan.get() {
+            let status = Request::new(Method::GET, format!("/v1/spaces/{}", self.space));
+            self.plan.set(Some(Plan { seen: self.client.call(&status)?.parse::<Status>()?.seq, ..plan }));
+        }
+        Ok(())
     }
 
     /// Holds the restore to the space's present tenant, and keeps it from mixing two.
@@ -176,11 +215,10 @@ impl Run<'_> {
             "the backup has the name's former tenant {saved}, whose documents and secrets would go to the present \
              one; if that is meant, pass `--tenant {present}`"
         );
-        ensure!(
-            saved <= present || !self.is_in_use()?,
-            "the backup has the later tenant {saved}, who would get the logs and pending work of the tenant \
-             {present}; delete the space first"
-        );
+        match self.plan.get_mut() {
+            Some(plan) => plan.needs_vacancy = saved > present,
+            None => ensure!(saved <= present || !self.is_in_use()?, HAS_EARLIER_TENANT),
+        }
         self.client.tenants.given = given.or(Some(present));
         Ok(())
     }
@@ -204,7 +242,11 @@ impl Run<'_> {
         let began = Instant::now();
         let is_catching_up = |refusal: &Refusal| refusal.message == VALUES_ARE_CATCHING_UP;
         loop {
+            self.look_at_space()?;
             match self.step(PutBack::Close) {
+                // Another restore has closed it since that look, and this one takes over.
+                Err(error) if is_refusal(&error, "version_mismatch") && began.elapsed() < LONGEST_CLOSING => {
+                }
                 Err(error)
                     if error.downcast_ref().is_some_and(is_catching_up)
                         && began.elapsed() < LONGEST_CLOSING =>
@@ -216,31 +258,38 @@ impl Run<'_> {
         }
     }
 
-    fn send_rows<'a>(
-        &self,
-        rows: impl Iterator<Item = &'a StoredRow>,
-        step: fn(Vec<StoredRow>) -> RestoreStep,
-    ) -> Result<()> {
-        let piece = Piece { space: self.space.clone(), rows: rows.cloned().collect() };
-        take_all(&self.client, self.id, steps_of(vec![piece], step))
+    fn check_rows(&self, rows: Vec<StoredRow>) -> Result<()> {
+        take_all(
+            &self.client,
+            self.id,
+            steps_of(vec![Piece { space: self.space.clone(), rows }], RestoreStep::Check),
+        )
+    }
+
+    fn send_rows<'a>(&self, rows: impl Iterator<Item = &'a StoredRow>) -> Result<()> {
+        let (plan, steps) = (self.next_plan(), batches(rows.cloned(), usize::MAX, BYTES_IN_A_STEP));
+        take_all(
+            &self.client,
+            self.id,
+            steps.map(|rows| (self.space.clone(), PutBack::Rows(rows).under(plan))),
+        )
     }
 
     fn replace(&self, outline: &Outline, source: &mut Source) -> Result<Remarks> {
-        let Contents { programs, secrets, of_former_tenants, release, .. } = &outline.setup;
+        let Contents { programs, layers, secrets, of_former_tenants, release, .. } = &outline.setup;
         let mut remarks = Remarks { programs: BTreeMap::new(), is_gone: Vec::new() };
         let removal = PutBack::KeepOnly {
             programs: programs.iter().map(|program| program.name.clone()).collect(),
             secrets: secrets.keys().cloned().collect(),
         };
         while self.step(removal.clone())?.is_some() {}
-        let put_back = |rows| RestoreStep::PutBack(PutBack::Rows(rows));
-        self.send_rows(of_former_tenants.iter(), put_back)?;
-        self.send_rows(secrets.values().chain(release), put_back)?;
+        self.send_rows(of_former_tenants.iter())?;
+        self.send_rows(secrets.values().chain(release))?;
         let mut after = None;
         source.read("Restoring", |pieces| {
             let Contents { documents, hook_keys, pending, .. } = contents_of(pieces, drop)?;
             let handled = hook_keys.iter().filter(|(seq, _)| !outline.pending_hooks.contains(seq));
-            self.send_rows(handled.map(|(_, row)| row), put_back)?;
+            self.send_rows(handled.map(|(_, row)| row))?;
             for rows in batches(pending.into_iter().map(|(_, row)| row), WORK_IN_A_STEP, BYTES_IN_A_STEP) {
                 let marks = self.step(PutBack::Rows(rows))?.unwrap_or_default();
                 remarks.is_gone.extend(marks.chars().map(|mark| mark != STILL_PENDING));
@@ -253,7 +302,10 @@ impl Run<'_> {
             after = Some(DocId::new(&stopped_at)?);
         }
         for program in programs {
-            let remark = self.step(PutBack::Program(program.clone()))?;
+            let remark = self.step(match self.plan.get() {
+                Some(_) => PutBack::Layered(program.clone(), Box::new(layers[&program.name].clone())),
+                None => PutBack::Program(program.clone()),
+            })?;
             remarks.programs.extend(remark.map(|it| (program.name.clone(), it)));
         }
         Ok(remarks)

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
+use tidewell_model::lineage::LeftOut;
 use tidewell_model::release::{Release, ReleaseAnswer, ReleaseRequest, Rollouts, Stranded};
 use tidewell_model::roster::Filter;
 use tidewell_model::settings::Settings;
@@ -28,10 +29,10 @@ struct Findings {
     partial: Vec<Name>,
 }
 
-/// `proposal` has the release in force.
+/// `settings` are those in force, and the proposal with the release.
 pub(super) async fn of(
     gateway: &Gateway,
-    proposal: &Settings,
+    settings: [&Settings; 2],
     prefix: &Text,
     after: Option<String>,
 ) -> Answer {
@@ -46,15 +47,18 @@ pub(super) async fn of(
     let mut spaces = Vec::from_iter(survey_all(&gateway.calls, &filter).await?.into_iter().map(|it| it.name));
     let next = (spaces.len() > SPACES).then(|| spaces[SPACES - 1].clone());
     spaces.truncate(SPACES);
-    let (rollouts, count) = (Rollouts::of(proposal), spaces.len());
-    let newest = rollouts.0[prefix].releases().next().cloned();
-    // Those outside a smaller share go back to the release of all others, so they are looked at too.
-    let wanted =
-        |space: Name| Some((rollouts.release_for(&space).filter(|it| it.prefix == *prefix)?.clone(), space));
+    let ([before, rollouts], count) = (settings.map(Rollouts::of), spaces.len());
+    let newest = rollouts.by_prefix[prefix].releases().next().cloned();
+    // Those outside a smaller share go back to another release, which may be a shorter prefix's.
+    let wanted = |space: Name| {
+        let release = rollouts.release_for(&space)?;
+        let moves = before.release_for(&space).is_none_or(|it| it.id != release.id);
+        (moves || release.prefix == *prefix).then(|| (release.clone(), space))
+    };
     let reached = Vec::from_iter(spaces.into_iter().filter_map(wanted));
     let picked = reached.iter().filter(|(release, _)| Some(release) == newest.as_ref()).count();
     let looks = stream::iter(reached)
-        .map(|(release, space)| look_at(gateway, release, space))
+        .map(|(release, space)| look_at(gateway, rollouts.left_out_by(&release).cloned(), release, space))
         .buffered(ASKED_AT_ONCE);
     let Findings { stranded, refusals, partial } = looks
         .try_fold(Findings::default(), |mut all, one| {
@@ -74,9 +78,18 @@ pub fn show_stranded(space: &Name, all: Vec<Stranded>) -> Vec<Value> {
     all.into_iter().map(show).collect()
 }
 
-async fn look_at(gateway: &Gateway, release: Arc<Release>, space: Name) -> Result<Findings, ApiError> {
+async fn look_at(
+    gateway: &Gateway,
+    left_out: Option<LeftOut>,
+    release: Arc<Release>,
+    space: Name,
+) -> Result<Findings, ApiError> {
     let look = async {
-        ask(gateway, &space, ReleaseRequest::Rehearse(release.clone())).await?;
+        let rehearsal = match left_out {
+            Some(left_out) => ReleaseRequest::RehearseLeavingOut(release.clone(), left_out),
+            None => ReleaseRequest::Rehearse(release.clone()),
+        };
+        ask(gateway, &space, rehearsal).await?;
         let programs = release.programs.iter().map(|(name, it)| (name.clone(), it.program.manifest.clone()));
         ask(gateway, &space, ReleaseRequest::Stranded { programs: programs.collect(), is_release: true })
             .await

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
+use tidewell_model::marks::Marks;
 use tokio::time::{sleep, sleep_until};
 
 use super::Finding;
@@ -39,12 +40,14 @@ fn programs(run: &Run, tag: &str) -> Value {
     }))
 }
 
+/// A first release takes over only the programs that a project has deployed, which their marks say.
 async fn give_own_configs(run: Arc<Run>, space: u32) -> Result<()> {
     for Program { name, source, mut config, .. } in Vec::from_iter(released(&run, space)) {
         if let Some((salt, _)) = source.split_once(SALT).and_then(|(_, rest)| rest.split_once(';')) {
             config["salt"] = json!(salt.parse::<u32>()?);
-            run.client.deploy(&run.space_name(space), &name, &json!({ "config": config })).await?;
         }
+        let own = json!({ "config": config, "annotation": Marks::default().to_string() });
+        run.client.deploy(&run.space_name(space), &name, &own).await?;
     }
     Ok(())
 }

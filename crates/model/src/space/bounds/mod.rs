@@ -31,6 +31,11 @@ impl Bounds {
         }
     }
 
+    /// With the other's for each that it lacks.
+    pub fn or(self, other: &Self) -> Self {
+        Self { can: self.can.or_else(|| other.can.clone()), cpu_ms: self.cpu_ms.or(other.cpu_ms), ..self }
+    }
+
     /// About what it takes in memory, beyond its own size.
     pub fn bytes(&self) -> usize {
         self.can.as_ref().map_or(0, Can::bytes)
@@ -101,16 +106,10 @@ impl BoundsChange {
         *self == Self { by: self.by, ..Self::default() }
     }
 
-    pub fn applied_to(self, old: &Bounds) -> Result<Bounds, ApiError> {
-        let can = self.can.unwrap_or_else(|| old.can.clone());
-        if self.by != Deployer::Admin
-            && let Some(host) = can.as_ref().and_then(|can| can.host_beyond(old.can.as_ref()))
-        {
-            let message = format!("only the admin token grants `request:{host}`");
-            return Err(ApiError::new(ErrorCode::Forbidden, message));
-        }
-        let (cpu_ms, is_paused) =
-            (self.cpu_ms.unwrap_or(old.cpu_ms), self.is_paused.unwrap_or(old.is_paused));
-        Ok(Bounds { can, cpu_ms, is_paused })
+    /// `old` is what the program can do so far.
+    pub fn check_hosts(&self, old: Option<&Can>) -> Result<(), ApiError> {
+        let new = self.can.iter().flatten().next().filter(|_| self.by != Deployer::Admin);
+        let Some(host) = new.and_then(|can| can.host_beyond(old)) else { return Ok(()) };
+        Err(ApiError::new(ErrorCode::Forbidden, format!("only the admin token grants `request:{host}`")))
     }
 }

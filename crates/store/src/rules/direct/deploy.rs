@@ -4,16 +4,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidewell_model::bounds::{Bounds, Can, Deployer};
-use tidewell_model::config::own_part;
-use tidewell_model::marks::{Field, Marks};
+use tidewell_model::bounds::Bounds;
+use tidewell_model::layers::Layers;
+use tidewell_model::marks::Marks;
 use tidewell_model::program::{Code, Manifest, Program};
 use tidewell_model::request::{CodeRef, Request};
-use tidewell_model::{CodeHash, ErrorCode, Json, Name, Seq};
+use tidewell_model::{CodeHash, ErrorCode, Name, Seq};
 
 use super::commit::KEY_ROW_BYTES;
 use super::replacement::{Replacement, follows_values};
 use crate::format::Span;
+use crate::format::layers::without_rights;
+use crate::format::releases::Adopted;
 use crate::format::rows::{
     CODE, CODE_USES, CodeUse, Installed, PROGRAMS, Previous, REMOVED_CONFINED, UPGRADES, Upgraded,
 };
@@ -28,11 +30,6 @@ pub fn no_such_program(name: &Name) -> Problem {
 
 fn no_such_code(hash: CodeHash) -> Problem {
     Problem::not_found(format!("no program in the space has the code {hash}"))
-}
-
-/// Stands for bounds that cannot be read.
-pub(super) fn without_rights() -> Bounds {
-    Bounds { can: Some(Can::default()), ..Bounds::default() }
 }
 
 impl<P> Edit<'_, P> {
@@ -86,7 +83,7 @@ impl Edit<'_, part::Programs> {
 
     /// Takes each [`Request::Deploy`], of another program. Returns their code, and the version of those that change.
     pub(in crate::rules) fn deploy(&mut self, deploys: Vec<Request>) -> Result<(Vec<CodeHash>, Seq)> {
-        let all = deploys.into_iter().map(|it| self.plan_deploy(it)).collect::<Result<Vec<_>>>()?;
+        let all = self.plan_deploys(deploys)?;
         let codes = all.iter().filter_map(|it| Some(it.programs()[1]?.code)).collect();
         self.note_patches(
             all.iter().map(|it| (it.name.clone(), it.programs()[1].map(|it| it.code))).collect(),
@@ -96,12 +93,17 @@ impl Edit<'_, part::Programs> {
 
     /// Refuses what [`Self::deploy`] would, but for a wait for derived values. Its edit is to be given up.
     pub fn rehearse_deploy(&mut self, deploys: Vec<Request>) -> Result<()> {
-        let all = deploys.into_iter().map(|it| self.plan_deploy(it)).collect::<Result<Vec<_>>>()?;
+        let all = self.plan_deploys(deploys)?;
         self.check_replacements(&all)
     }
 
-    fn plan_deploy(&mut self, deploy: Request) -> Result<Replacement> {
-        let Request::Deploy { program: name, code, mut config, accept_from, mut annotation, bounds } = deploy
+    fn plan_deploys(&mut self, deploys: Vec<Request>) -> Result<Vec<Replacement>> {
+        let adopted = self.adopted()?;
+        deploys.into_iter().map(|it| self.plan_deploy(it, &adopted)).collect()
+    }
+
+    fn plan_deploy(&mut self, deploy: Request, adopted: &Adopted) -> Result<Replacement> {
+        let Request::Deploy { program: name, code, config, accept_from, mut annotation, bounds } = deploy
         else {
             return Err(Problem::refused(ErrorCode::BadRequest, "this request is no deploy"));
         };
@@ -113,15 +115,13 @@ impl Edit<'_, part::Programs> {
             );
             return Err(Problem::refused(ErrorCode::BadRequest, message));
         }
-        let mut marks =
-            old.as_ref().filter(|_| annotation.is_none()).and_then(|old| Marks::parse(&old.annotation));
-        let given = [config.is_some(), accept_from.is_some(), bounds.can.is_some(), bounds.cpu_ms.is_some()];
-        if let Some(given) = &config {
-            // A project's config is whole, and is not the space's own.
-            let is_projects = annotation.as_deref().and_then(Marks::parse).is_some();
-            let whole = self.set_own_config(&name, |_| (!is_projects).then(|| given.clone()))?;
-            config = whole.filter(|_| !is_projects).or(config);
-        }
+        let before = self.stored.layers(&name, old.as_deref(), adopted)?.unwrap_or_default();
+        let mut layers = match (kept, adopted.live(&name)) {
+            (Some(_), _) => before.clone(),
+            (None, Some(_)) => before.clone().only_released_config(),
+            (None, None) => Layers::default(),
+        };
+        let marks = annotation.as_deref().and_then(Marks::parse);
         let by = bounds.by;
         let (hash, manifest) = match (&code, kept) {
             (Some(CodeRef::New(code)), _) => (code.hash, code.manifest.clone()),
@@ -133,13 +133,10 @@ impl Edit<'_, part::Programs> {
             }
             (Some(CodeRef::Previous), _) => {
                 let previous = self.previous(&name, by)?;
-                if let Some(marks) = marks.as_mut().filter(|_| previous.config.is_some()) {
-                    marks.take_from(&Marks::parse(&previous.annotation).unwrap_or_default(), Field::Config);
+                if let Some(whole) = previous.config {
+                    layers.give_config_back(whole, Marks::parse(&previous.annotation).as_ref());
                 }
-                if let Some(whole) = previous.config.as_ref().filter(|_| config.is_none()) {
-                    self.set_own_config(&name, |base| own_part(base, whole))?;
-                }
-                (config, annotation) = (config.or(previous.config), annotation.or(Some(previous.annotation)));
+                annotation.get_or_insert(previous.annotation);
                 (previous.code, self.stored_manifest(previous.code)?)
             }
             (None, Some(kept)) => (kept.code, kept.manifest.clone()),
@@ -148,31 +145,16 @@ impl Edit<'_, part::Programs> {
                 return Err(Problem::refused(ErrorCode::BadRequest, message));
             }
         };
-        let bounds =
-            bounds.applied_to(kept.map_or(Bounds::NONE, |kept| &kept.bounds)).map_err(Problem::Refused)?;
-        // A refusal for good comes before one for lack of room.
-        self.check_code(&name, &bounds, &manifest)?;
-        let program = Program {
-            code: hash,
-            manifest,
-            config: config.or(kept.map(|kept| kept.config.clone())).unwrap_or(Json::from_compact("{}")),
-            accept_from: accept_from.or(kept.map(|kept| kept.accept_from.clone())).unwrap_or_default(),
-            bounds,
-        };
-        self.check_room_for_deploy(&name, kept, &program, code.as_ref())?;
-        if let Some(mut marks) = marks {
-            Field::ALL
-                .into_iter()
-                .filter(|&field| given[field as usize])
-                .for_each(|field| marks.set_own(field));
-            annotation = Some(marks.to_string().into());
-        }
+        bounds.check_hosts(kept.and_then(|kept| kept.bounds.can.as_ref())).map_err(Problem::Refused)?;
+        layers.give(config, accept_from, bounds, marks.as_ref());
         let annotation = annotation.or(old.as_ref().map(|old| old.annotation.clone())).unwrap_or_default();
-        let mut replacement = Replacement::new(&name, old, Some((program, annotation)), by);
-        if let Some(CodeRef::New(code)) = code {
-            replacement.code = Some(code);
+        let replacement = Replacement::new(&name, old, (hash, manifest), [before, layers], annotation, by);
+        if let [kept, Some(program)] = replacement.programs() {
+            // A refusal for good comes before one for lack of room.
+            self.check_code(&name, &program.bounds, &program.manifest)?;
+            self.check_room_for_deploy(&name, kept, program, code.as_ref())?;
         }
-        Ok(replacement)
+        Ok(replacement.storing(if let Some(CodeRef::New(code)) = code { Some(code) } else { None }))
     }
 
     /// A space without room must still be able to stop the program that fills it.
@@ -261,18 +243,16 @@ impl Edit<'_, part::Programs> {
 
     pub(in crate::rules) fn remove_program(&mut self, name: Name) -> Result<Seq> {
         let old = absent_if_malformed(self.existing_program(&name).map(Some))?;
+        let adopted = self.adopted()?;
+        let layers = self.stored.layers(&name, old.as_deref(), &adopted)?.unwrap_or_default();
         self.note_patches(vec![(name.clone(), None)])?;
-        self.replace_programs(vec![Replacement::new(&name, old, None, Deployer::Owner)])
+        self.replace_programs(vec![Replacement::removal(&name, old, layers)])
     }
 
     /// Then nothing that it has left has any right, and the next of its name is not free by default.
     pub(in crate::rules) fn was_removed_confined(&mut self, name: &Name) -> Result<bool> {
-        Ok(self.bounds_at_removal(name)?.can.is_some())
-    }
-
-    pub(in crate::rules) fn bounds_at_removal(&mut self, name: &Name) -> Result<Bounds> {
         let row = self.get(&REMOVED_CONFINED, name).map(|row| Some(row.unwrap_or_default()));
-        Ok(absent_if_malformed(row)?.unwrap_or_else(without_rights))
+        Ok(absent_if_malformed(row)?.unwrap_or_else(without_rights).can.is_some())
     }
 
     fn stored_manifest(&self, hash: CodeHash) -> Result<Manifest> {

@@ -19,12 +19,18 @@ use crate::rules::{Edit, Growth};
 const SPARE_RELEASES: u64 = 10;
 
 impl Edit<'_, part::Programs> {
+    /// It is not held to the size of a space, since nobody can delete from it.
+    pub(super) fn check_room_in_library(&mut self) -> Result<()> {
+        self.quota().waive();
+        if self.setting.lacks_disk { self.quota().check_room_for(Growth::New) } else { Ok(()) }
+    }
+
     /// Also replaces a malformed copy.
     pub fn shelve(&mut self, code: &Arc<Code>) -> Result<()> {
         if absent_if_malformed(self.stored.get(&CODE, &code.hash))?.as_ref() == Some(code) {
             return Ok(());
         }
-        self.quota().check_room_for(Growth::New)?;
+        self.check_room_in_library()?;
         self.next_seq();
         self.put(&CODE, &code.hash, code);
         if matches!(self.stored.get(&CODE_USES, &code.hash), Ok(None)) {
@@ -33,13 +39,14 @@ impl Edit<'_, part::Programs> {
         Ok(())
     }
 
-    /// See [`tidewell_model::release::ReleaseRequest::Add`].
+    /// See [`tidewell_model::release::ReleaseRequest::AddNext`].
     pub fn add_release(
         &mut self,
         prefix: Text,
         programs: Programs,
         after: u64,
         in_use: Option<BTreeSet<u64>>,
+        seen: Option<u64>,
     ) -> Result<Arc<Release>> {
         let (under, mut last) = ((prefix.clone(), 0u8), (0, None));
         self.stored.scan(&KEPT, &Span::under(&under).reversed(true), |key, row| {
@@ -49,7 +56,13 @@ impl Edit<'_, part::Programs> {
         if let Some(kept) = last.1.filter(|it| it.release.programs == programs && last.0 >= after) {
             return Ok(kept.release);
         }
-        self.quota().check_room_for(Growth::New)?;
+        if seen.is_some_and(|seen| seen != last.0) {
+            return Err(Problem::refused(
+                ErrorCode::VersionMismatch,
+                "the prefix has got another release since this one was planned",
+            ));
+        }
+        self.check_room_in_library()?;
         self.next_seq();
         let release = Arc::new(Release::new(prefix.clone(), last.0.max(after) + 1, programs));
         for code in release.codes() {

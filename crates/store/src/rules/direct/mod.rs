@@ -2,7 +2,7 @@
 //! the `triggers` that they fire. The `barrier` keeps those that skip triggers apart, and `gaps` are where it could not.
 //! `notes` tell whether a first value holds a change, and `merges` whether a change may be of several.
 
-mod adoption;
+pub(super) mod adoption;
 mod ageing;
 pub(super) mod barrier;
 pub mod changes;
@@ -23,8 +23,9 @@ mod library;
 pub(super) mod merges;
 mod notes;
 mod previous;
-mod put_back;
+pub(super) mod put_back;
 mod replacement;
+mod saved_programs;
 mod still_pending;
 mod stints;
 pub mod triggers;

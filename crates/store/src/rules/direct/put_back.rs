@@ -5,19 +5,21 @@
 //! run can take over from one that was interrupted. No limit refuses a step for good once the space is closed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use tidewell_model::backup::{PutBack, Restoring, STILL_PENDING, SavedProgram, StoredRow};
-use tidewell_model::bounds::{BoundsChange, Deployer};
+use tidewell_model::backup::{HAS_EARLIER_TENANT, Plan, PutBack, Restoring, STILL_PENDING, StoredRow};
 use tidewell_model::era::after_a_restore;
 use tidewell_model::event::Source;
-use tidewell_model::program::common_senders;
-use tidewell_model::request::{CodeRef, Commit, Request};
+use tidewell_model::request::Commit;
 use tidewell_model::storage::Table;
-use tidewell_model::{DocId, EventError, EventErrorCode, Json, Name, Seq, Text};
+use tidewell_model::version::SEVENTH;
+use tidewell_model::{DocId, ErrorCode, EventError, EventErrorCode, Json, Name, Seq, Text};
 
 use super::still_pending::PendingWork;
-use crate::format::releases::ADOPTED;
-use crate::format::rows::{DELETION_KEYS, DOCS, EARLY_TOKENS, EVENTS, HOOK_KEYS, PROGRAMS, REMOVED, SECRETS};
+use crate::format::layers::unlayered;
+use crate::format::releases::{ADOPTED, Adopted};
+use crate::format::restores::{LAST_RESTORE, LastRestore};
+use crate::format::rows::{DELETION_KEYS, DOCS, EARLY_TOKENS, EVENTS, HOOK_KEYS, PROGRAMS, SECRETS};
 use crate::format::{Deletion, Family, Header, Span, name_in, number_in};
 use crate::part;
 use crate::problem::{Problem, Result, absent_if_malformed};
@@ -27,9 +29,18 @@ use crate::rules::{Edit, being_deleted};
 
 const ROWS_PER_STEP: usize = 2_000;
 const BYTES_PER_STEP: usize = 2 << 20;
-/// The steps after `Close` that are remembered.
+/// The steps after `Close` that are remembered, if they come without a plan.
 const KEEP_ONLY: &str = "keep only";
 const OPEN: &str = "open";
+
+/// What a leader remembers of a run. It may be forgotten between any two steps.
+#[derive(Clone, Debug, Default)]
+pub struct Progress {
+    /// How far it has got in the queue.
+    searched: Seq,
+    /// The backup's record of its release, for programs that come without their layers.
+    saved_release: Option<Arc<Adopted>>,
+}
 
 /// What a step has read.
 #[derive(Default)]
@@ -51,47 +62,93 @@ pub(super) fn document_id(key: &[u8]) -> Result<DocId> {
 
 impl Edit<'_, part::Restore> {
     /// Returns the last document or name that it has dealt with, if the step has more, or what [`PutBack`] says.
-    /// `searched` is how far the run has got in the queue. It may be forgotten between any two steps.
     pub(in crate::rules) fn put_back(
         &mut self,
         run: u64,
+        plan: Option<Plan>,
         step: PutBack,
-        searched: &mut Seq,
+        progress: &mut Progress,
     ) -> Result<Option<Text>> {
-        let is_ours = self.header.cold.life.restoring == Some(Restoring::PutBack(run));
-        let taken_over = |space: &Name| {
-            Problem::not_found(format!(
-                "the space {space:?} has been deleted meanwhile, or another restore has taken it over"
-            ))
-        };
         if step != PutBack::Open {
             self.check_disk()?;
         }
+        if let PutBack::Inspect { after } = step {
+            return self.inspect(after);
+        }
+        match plan {
+            Some(plan) if self.is_next(run, plan, &step)? => self.take(run, step, progress),
+            Some(_) => Ok(None),
+            None => self.take_unplanned(run, step, progress),
+        }
+    }
+
+    fn is_closed_by(&self, run: u64) -> bool {
+        self.header.cold.life.restoring == Some(Restoring::PutBack(run))
+    }
+
+    /// Refuses a step whose time has passed. False for a repeat of `Close` or `Open`.
+    fn is_next(&mut self, run: u64, plan: Plan, step: &PutBack) -> Result<bool> {
+        let last = absent_if_malformed(self.get(&LAST_RESTORE, &()))?.unwrap_or_default();
+        let is_repeat = last.run == run && last.closed_at > 0;
+        let late = |message| Err(Problem::refused(ErrorCode::VersionMismatch, message));
+        match step {
+            PutBack::Close if is_repeat => Ok(false),
+            PutBack::Close if last.closed_at > plan.seen => {
+                late("another restore has closed the space meanwhile")
+            }
+            PutBack::Close if plan.needs_vacancy && self.header.cold.life.is_in_use => {
+                Err(Problem::refused(ErrorCode::BadRequest, HAS_EARLIER_TENANT))
+            }
+            PutBack::Close => Ok(true),
+            PutBack::Open if is_repeat && self.header.cold.life.restoring.is_none() => Ok(false),
+            _ if is_repeat && plan.number < last.step => late("the restore has gone past this step"),
+            _ => {
+                self.put(&LAST_RESTORE, &(), &LastRestore { step: plan.number, ..last });
+                Ok(true)
+            }
+        }
+    }
+
+    /// A cluster has no plans before version 7. It remembers those steps whose late copies would do most harm.
+    fn take_unplanned(&mut self, run: u64, step: PutBack, progress: &mut Progress) -> Result<Option<Text>> {
+        let claim = match step {
+            PutBack::Close => {
+                // No inspection reads the keys, and these may fall into a bad block.
+                for step in [KEEP_ONLY, OPEN] {
+                    self.keys().earlier_answer(Some(&claim_of(run, step)))?;
+                }
+                claim_of(run, "close")
+            }
+            PutBack::KeepOnly { .. } if self.is_closed_by(run) => claim_of(run, KEEP_ONLY),
+            PutBack::Open => claim_of(run, OPEN),
+            _ => return self.take(run, step, progress),
+        };
+        if self.keys().earlier_answer(Some(&claim))?.is_some() {
+            return Ok(None);
+        }
+        let stopped_at = self.take(run, step, progress)?;
+        let seq = self.header.seq;
+        self.keys().remember_answer(stopped_at.is_none().then_some(claim), Ok(seq));
+        Ok(stopped_at)
+    }
+
+    fn take(&mut self, run: u64, step: PutBack, progress: &mut Progress) -> Result<Option<Text>> {
         match step {
             PutBack::Inspect { after } => return self.inspect(after),
-            PutBack::Close => self.once(run, "close", |edit| edit.close(run))?,
-            PutBack::Open => self.once(run, OPEN, |edit| {
-                if !is_ours {
-                    return Err(taken_over(edit.space()));
-                }
-                *edit.header.restoring_mut() = None;
-                let seq = after_a_restore(edit.header.seq);
-                edit.life().leap_to(seq);
-                edit.next_seq();
-                edit.quota().forget_count()
-            })?,
-            _ if !is_ours => return Err(taken_over(self.space())),
+            PutBack::Close => self.close(run)?,
+            _ if !self.is_closed_by(run) => {
+                return Err(Problem::not_found(format!(
+                    "the space {:?} has been deleted meanwhile, or another restore has taken it over",
+                    self.space()
+                )));
+            }
+            PutBack::Open => self.reopen()?,
             PutBack::KeepOnly { programs, secrets } => {
-                // A late copy must not forget the keys that have been put back since.
-                let claim = claim_of(run, KEEP_ONLY);
-                if self.keys().earlier_answer(Some(&claim))?.is_some() {
-                    return Ok(None);
-                }
-                if !self.fail_events_of_predecessors(&programs, searched)? {
+                if !self.fail_events_of_predecessors(&programs, &mut progress.searched)? {
                     return Ok(Some(Text::default()));
                 }
                 let mut stopped_at = self.remove_all_but(&PROGRAMS, &programs, |edit, name| {
-                    edit.programs().remove_program(name)
+                    edit.programs().take_program_back(name)
                 })?;
                 if stopped_at.is_none() {
                     stopped_at = self.remove_all_but(&SECRETS, &secrets, |edit, name| {
@@ -101,17 +158,12 @@ impl Edit<'_, part::Restore> {
                 if stopped_at.is_none() && !self.posts().forget_handled_webhooks(ROWS_PER_STEP)? {
                     stopped_at = Some(Text::default());
                 }
-                if stopped_at.is_none() {
-                    self.programs().put_adoption_back(None)?;
-                    let seq = self.header.seq;
-                    self.keys().remember_answer(Some(claim), Ok(seq));
-                }
                 return Ok(stopped_at);
             }
             PutBack::Rows(rows) => {
                 let (mut work, mut marks) = (PendingWork::of(self.stored), String::new());
                 for row in &rows {
-                    self.put_row_back(row)?;
+                    self.put_row_back(row, progress)?;
                     marks.push(if work.has(row)? { STILL_PENDING } else { '-' });
                 }
                 return Ok(Some(marks.into()));
@@ -119,7 +171,13 @@ impl Edit<'_, part::Restore> {
             PutBack::Documents { after, documents, is_last } => {
                 return self.replace_documents(after, documents, is_last);
             }
-            PutBack::Program(saved) => return Ok(self.put_program_back(saved)?.map(Text::from)),
+            PutBack::Program(saved) => {
+                let layers = unlayered::of_saved(&saved, progress.saved_release.as_deref());
+                return Ok(self.programs().put_program_back(saved, layers)?.map(Text::from));
+            }
+            PutBack::Layered(saved, layers) => {
+                return Ok(self.programs().put_program_back(saved, *layers)?.map(Text::from));
+            }
         }
         Ok(None)
     }
@@ -161,45 +219,21 @@ impl Edit<'_, part::Restore> {
         Ok(!have_failed && *searched == Seq::MAX)
     }
 
-    /// Its bounds and senders never widen, or a program that was stopped would act as soon as the space opens.
-    fn put_program_back(&mut self, saved: SavedProgram) -> Result<Option<&'static str>> {
-        let SavedProgram { name, code, config, accept_from, bounds: saved, annotation } = saved;
-        let present = absent_if_malformed(self.program(&name))?;
-        let removed = self.programs().bounds_at_removal(&name)?;
-        let bounds = saved.within(present.as_ref().map_or(&removed, |it| &it.program.bounds));
-        if bounds.can.as_ref().is_some_and(|can| can.check_code(self.space(), &name, &code.manifest).is_err())
-        {
-            return Ok(Some("was not restored, since its code needs rights that have been taken away"));
-        }
-        let admitted = match &present {
-            Some(row) => Some(row.program.accept_from.clone()),
-            None => absent_if_malformed(self.get(&REMOVED, &name))?,
+    /// A space that lacks its release takes it in the same commit. If it cannot, the rollout tries again and tells why.
+    fn reopen(&mut self) -> Result<()> {
+        // The move is checked as that of an open space, and made without triggers.
+        let closed = self.header.restoring_mut().take();
+        let next = match self.programs().plan_move() {
+            Err(Problem::Refused(_)) => None,
+            next => next?,
         };
-        let senders = admitted.map_or_else(|| accept_from.clone(), |now| common_senders(&accept_from, &now));
-        let remark = (bounds != saved || senders != accept_from).then_some(
-            "keeps the narrower rights, `acceptFrom`, lower limit or pause that it was given later",
-        );
-        self.programs().deploy(vec![Request::Deploy {
-            program: name.clone(),
-            code: Some(CodeRef::New(code)),
-            config: Some(config),
-            accept_from: Some(senders),
-            annotation: Some(annotation),
-            bounds: BoundsChange::to(bounds, Deployer::Admin),
-        }])?;
-        self.programs().forget_previous(&name)?;
-        Ok(remark)
-    }
-
-    /// A late copy must not close a space that has been opened since.
-    fn once(&mut self, run: u64, what: &str, step: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
-        let claim = claim_of(run, what);
-        if self.keys().earlier_answer(Some(&claim))?.is_none() {
-            step(self)?;
-            let seq = self.header.seq;
-            self.keys().remember_answer(Some(claim), Ok(seq));
-        }
-        Ok(())
+        *self.header.restoring_mut() = closed;
+        next.map_or(Ok(()), |next| self.programs().make_move(next))?;
+        *self.header.restoring_mut() = None;
+        let seq = after_a_restore(self.header.seq);
+        self.life().leap_to(seq);
+        self.next_seq();
+        self.quota().forget_count()
     }
 
     fn close(&mut self, run: u64) -> Result<()> {
@@ -210,16 +244,15 @@ impl Edit<'_, part::Restore> {
         if self.header.is_being_deleted() {
             return Err(being_deleted(self.space()));
         }
-        // No inspection reads the keys, and these may fall into a bad block.
-        for step in [KEEP_ONLY, OPEN] {
-            self.keys().earlier_answer(Some(&claim_of(run, step)))?;
-        }
         if self.header.cold.life.restoring.is_none() {
             // The triggers that earlier writes still owe must not be skipped with the restore's.
             self.followed().check_followed_values(true)?;
         }
         *self.header.restoring_mut() = Some(Restoring::PutBack(run));
-        self.next_seq();
+        let closed_at = self.next_seq();
+        if self.setting.version >= SEVENTH {
+            self.put(&LAST_RESTORE, &(), &LastRestore { run, closed_at, step: 0 });
+        }
         self.lease().end_lease("its space is being restored")?;
         self.cache.clear();
         Ok(())
@@ -242,7 +275,11 @@ impl Edit<'_, part::Restore> {
         Ok(stopped_at)
     }
 
-    fn put_row_back(&mut self, StoredRow { table, key, value }: &StoredRow) -> Result<()> {
+    fn put_row_back(
+        &mut self,
+        StoredRow { table, key, value }: &StoredRow,
+        progress: &mut Progress,
+    ) -> Result<()> {
         if let Some(name) = SECRETS.own_key(*table, key).and_then(name_in) {
             // The operator has accepted that one which cannot be opened stays as it is.
             if let Ok(secret) = SECRETS.decode(value).and_then(|stored| self.decrypt(&stored)) {
@@ -255,7 +292,7 @@ impl Edit<'_, part::Restore> {
         } else if let Some(key) = HOOK_KEYS.own_key(*table, key) {
             self.posts().restore_hook_key(key, value)?;
         } else if ADOPTED.own_key(*table, key).is_some() {
-            self.programs().put_adoption_back(absent_if_malformed(ADOPTED.decode(value).map(Some))?)?;
+            progress.saved_release = absent_if_malformed(ADOPTED.decode(value).map(Some))?.map(Arc::new);
         } else if *table == Table::Spaces {
             // Not before, or a run that was interrupted would leave an empty space to the wrong tenant.
             self.take_into_use();

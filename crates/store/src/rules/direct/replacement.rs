@@ -4,13 +4,17 @@ use std::sync::Arc;
 
 use tidewell_model::bounds::{Bounds, Deployer};
 use tidewell_model::feed::Change;
+use tidewell_model::layers::Layers;
+use tidewell_model::marks::Marks;
 use tidewell_model::program::{Code, Manifest, PREDECESSOR_LINGERS, Program};
-use tidewell_model::{ErrorCode, Name, Seq, Text};
+use tidewell_model::version::SEVENTH;
+use tidewell_model::{CodeHash, ErrorCode, Name, Seq, Text};
 
-use super::deploy::without_rights;
+use crate::format::layers::{LAYERS, unlayered, without_rights};
+use crate::format::releases::ADOPTED;
 use crate::format::rows::{DERIVED, Installed, PROGRAMS, Previous, REMOVED, REMOVED_CONFINED, UPGRADES};
 use crate::part;
-use crate::problem::{Problem, Result};
+use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
 pub(super) struct Replacement {
@@ -19,14 +23,52 @@ pub(super) struct Replacement {
     pub old: Option<Arc<Installed>>,
     /// With its annotation. `None` removes the program.
     pub new: Option<(Program, Text)>,
+    layers: Layers,
+    /// A setting becomes the space's own, or ceases to be. A project's deploy must not miss that.
+    changes_owners: bool,
     /// To be stored in the space.
-    pub code: Option<Arc<Code>>,
+    code: Option<Arc<Code>>,
     by: Deployer,
 }
 
 impl Replacement {
-    pub fn new(name: &Name, old: Option<Arc<Installed>>, new: Option<(Program, Text)>, by: Deployer) -> Self {
-        Self { name: name.clone(), old, new, code: None, by }
+    /// From the first layers to the second. An annotation that is no text of the deployer's gets their marks.
+    pub fn new(
+        name: &Name,
+        old: Option<Arc<Installed>>,
+        (code, manifest): (CodeHash, Manifest),
+        [before, layers]: [Layers; 2],
+        annotation: Text,
+        by: Deployer,
+    ) -> Self {
+        let marks = layers.marks().filter(|_| annotation.is_empty() || Marks::parse(&annotation).is_some());
+        let new =
+            Some((layers.program(code, manifest), marks.map_or(annotation, |it| it.to_string().into())));
+        Self {
+            name: name.clone(),
+            old,
+            new,
+            changes_owners: layers.own_fields() != before.own_fields(),
+            layers,
+            code: None,
+            by,
+        }
+    }
+
+    pub fn removal(name: &Name, old: Option<Arc<Installed>>, layers: Layers) -> Self {
+        Self {
+            name: name.clone(),
+            old,
+            new: None,
+            layers,
+            changes_owners: false,
+            code: None,
+            by: Deployer::Owner,
+        }
+    }
+
+    pub fn storing(self, code: Option<Arc<Code>>) -> Self {
+        Self { code, ..self }
     }
 
     pub fn programs(&self) -> [Option<&Program>; 2] {
@@ -35,7 +77,9 @@ impl Replacement {
 
     fn changes_nothing(&self) -> bool {
         let both = self.old.as_ref().zip(self.new.as_ref());
-        both.is_some_and(|(old, (new, annotation))| old.program == *new && old.annotation == *annotation)
+        !self.changes_owners
+            && both
+                .is_some_and(|(old, (new, annotation))| old.program == *new && old.annotation == *annotation)
     }
 }
 
@@ -88,7 +132,8 @@ impl Edit<'_, part::Programs> {
         let changed = || all.iter().filter(|it| !it.changes_nothing()).map(Replacement::programs);
         let [old, new] = [0, 1].map(|side| together(changed().filter_map(|both| both[side])));
         let joining = self.followed().joining(Some(&old), &new)?;
-        for Replacement { name, old, new, code, .. } in &all {
+        for Replacement { name, old, new, layers, code, .. } in &all {
+            self.keep_layers(name, layers)?;
             code.iter().try_for_each(|code| self.store_code(code))?;
             match new {
                 Some((new, _)) => {
@@ -113,6 +158,24 @@ impl Edit<'_, part::Programs> {
             })?;
         self.followed().begin_joining(joining);
         Ok(seq)
+    }
+
+    pub(super) fn keep_layers(&mut self, name: &Name, layers: &Layers) -> Result<()> {
+        if self.setting.version >= SEVENTH {
+            let row = Some(layers).filter(|it| it.base.is_some());
+            let stored = absent_if_malformed(self.get(&LAYERS, name).map(Some))?;
+            if stored.as_ref().map(Option::as_ref) != Some(row) {
+                self.write(&LAYERS, name, row);
+            }
+            if row.is_some() {
+                return Ok(());
+            }
+        }
+        let mut adopted = self.adopted()?;
+        if unlayered::note(&mut adopted, name, layers) {
+            self.put(&ADOPTED, &(), &adopted);
+        }
+        Ok(())
     }
 
     fn retire(&mut self, name: &Name, old: Option<&Installed>) -> Result<()> {

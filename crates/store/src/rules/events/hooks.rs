@@ -6,7 +6,7 @@
 use tidewell_model::event::{EventId, EventStatus, Source};
 use tidewell_model::hook::{Delivery, Scheme, Verified, unverified};
 use tidewell_model::limits::{HOOK_KEY_MS, HOOK_TOLERANCE_MS};
-use tidewell_model::release::Rollouts;
+use tidewell_model::release::{Release, Rollouts};
 use tidewell_model::{Cause, ErrorCode, Millis, Now, Text, UnixMs, mark};
 
 use super::idempotency::KeyClaim;
@@ -64,12 +64,19 @@ impl Reader<'_> {
     pub fn verify(
         &self,
         delivery: &Delivery,
+        released: Option<&Release>,
         keyring: &Keyring,
         rollouts: &Rollouts,
         now: Now,
     ) -> Result<Genuine> {
         let refusal = || Problem::Refused(unverified());
-        let hooks = self.program(&delivery.program)?.ok_or_else(refusal)?.program.manifest.hooks;
+        let hooks = match released {
+            Some(release) => {
+                release.programs.get(&delivery.program).map(|it| it.program.manifest.hooks.clone())
+            }
+            None => self.program(&delivery.program)?.map(|it| it.program.manifest.hooks),
+        };
+        let hooks = hooks.ok_or_else(refusal)?;
         let hook = hooks.iter().find(|hook| hook.stream == delivery.stream).ok_or_else(refusal)?;
         let secret = self.secret(&hook.secret, keyring, rollouts)?.ok_or_else(refusal)?;
         let Verified { key, signed_at } =

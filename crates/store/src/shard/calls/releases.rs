@@ -25,14 +25,25 @@ impl Shard {
                 ReleaseAnswer::Done
             }
             ReleaseRequest::Add { prefix, programs, after, in_use } => {
-                let add = |edit: &mut Edit<'_>| edit.programs().add_release(prefix, programs, after, in_use);
+                let add =
+                    |edit: &mut Edit<'_>| edit.programs().add_release(prefix, programs, after, in_use, None);
                 ReleaseAnswer::Release(self.edit(call.context, call.space, add)?)
+            }
+            ReleaseRequest::AddNext { prefix, programs, after, in_use, last } => {
+                let add = |edit: &mut Edit<'_>| {
+                    edit.programs().add_release(prefix, programs, after, in_use, Some(last))
+                };
+                ReleaseAnswer::Release(self.edit(call.context, call.space, add)?)
+            }
+            ReleaseRequest::RehearseLeavingOut(release, left_out) => {
+                self.rehearse(call, |edit| edit.programs().rehearse_adoption(release, Some(&left_out)))?;
+                ReleaseAnswer::Done
             }
             ReleaseRequest::Encrypt(secret) => {
                 ReleaseAnswer::Encrypted(self.config.keyring.encrypt_for_prefix(&secret))
             }
             ReleaseRequest::Rehearse(release) => {
-                self.rehearse(call, |edit| edit.programs().rehearse_adoption(&release))?;
+                self.rehearse(call, |edit| edit.programs().rehearse_adoption(release, None))?;
                 ReleaseAnswer::Done
             }
             read => return self.pass_to_reader(call, Request::Releases(Box::new(read))),

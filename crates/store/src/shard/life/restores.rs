@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use tidewell_model::backup::{PutBack, RestoreStep, Restoring, being_restored};
+use tidewell_model::backup::{Plan, PutBack, RestoreStep, Restoring, being_restored};
 use tidewell_model::request::Request;
-use tidewell_model::{ErrorCode, Millis, Name, Seq, Text};
+use tidewell_model::{ErrorCode, Millis, Name, Text};
 
 use crate::Context;
 use crate::problem::{Problem, Result};
+use crate::rules::Progress;
 use crate::shard::{Shard, report};
 
 /// Longer than the command waits before it asks again.
@@ -17,14 +18,16 @@ const CLOSING: Millis = 1_000;
 pub struct Restores {
     closed: BTreeMap<Name, Restoring>,
     /// Those that could not be closed yet, until when their writers are kept off, and for which restore.
-    closing: BTreeMap<Name, (Millis, u64)>,
-    /// How far the present restore of each has searched its queue.
-    searched: BTreeMap<Name, Seq>,
+    closing: BTreeMap<Name, (Millis, (u64, Option<Plan>))>,
+    /// Of the present restore of each.
+    progress: BTreeMap<Name, Progress>,
 }
 
 impl Restores {
     pub fn track(&mut self, space: &Name, restoring: Option<Restoring>) {
-        self.searched.remove(space);
+        if self.closed.get(space) != restoring.as_ref() {
+            self.progress.remove(space);
+        }
         match restoring {
             Some(restoring) => self.closed.insert(space.clone(), restoring),
             None => self.closed.remove(space),
@@ -43,7 +46,7 @@ impl Restores {
         matches!(self.closed.get(space), Some(Restoring::PutBack(_)))
     }
 
-    pub fn waiting_to_close(&self, space: &Name, now: Millis) -> Option<u64> {
+    pub fn waiting_to_close(&self, space: &Name, now: Millis) -> Option<(u64, Option<Plan>)> {
         self.closing.get(space).filter(|(until, _)| now < *until).map(|(_, id)| *id)
     }
 
@@ -76,9 +79,9 @@ impl Restores {
 impl Shard {
     /// Follows a wave. By the command's next try, handlers would have put the derived values behind again.
     pub(in crate::shard) fn close_if_caught_up(&mut self, context: &mut Context<'_>, space: &Name) {
-        if let Some(id) = self.life.restores.waiting_to_close(space, context.now.mono)
+        if let Some((id, plan)) = self.life.restores.waiting_to_close(space, context.now.mono)
             && self.header(context, space).is_ok_and(|header| !header.barrier().keeps_off(true))
-            && let Err(problem) = self.restore(context, space, id, RestoreStep::PutBack(PutBack::Close))
+            && let Err(problem) = self.restore(context, space, id, PutBack::Close.under(plan))
         {
             report(context, space, problem);
         }
@@ -92,19 +95,25 @@ impl Shard {
         step: RestoreStep,
     ) -> Result<Option<Text>> {
         let was_closed = self.life.restores.has_closed(space);
-        let (closes, now) = (step == RestoreStep::PutBack(PutBack::Close), context.now.mono);
-        let before = self.life.restores.searched.get(space).copied().unwrap_or(0);
-        let mut searched = before;
+        let closing = match step {
+            RestoreStep::PutBack(PutBack::Close) => Some((id, None)),
+            RestoreStep::Planned(plan, ref step) if **step == PutBack::Close => Some((id, Some(plan))),
+            _ => None,
+        };
+        let (now, mut progress) =
+            (context.now.mono, self.life.restores.progress.get(space).cloned().unwrap_or_default());
         let result =
-            self.edit_in_any_state(context, space, |edit| edit.restore().take_step(id, step, &mut searched));
+            self.edit_in_any_state(context, space, |edit| edit.restore().take_step(id, step, &mut progress));
         self.life.restores.closing.retain(|other, (until, _)| other != space && now < *until);
         // It waits for derived values, which steady writers could keep behind for ever.
-        if closes && matches!(&result, Err(Problem::Refused(error)) if error.code == ErrorCode::Unavailable) {
-            self.life.restores.closing.insert(space.clone(), (now + CLOSING, id));
+        if let Some(closing) = closing
+            && matches!(&result, Err(Problem::Refused(error)) if error.code == ErrorCode::Unavailable)
+        {
+            self.life.restores.closing.insert(space.clone(), (now + CLOSING, closing));
         }
         let stopped_at = result?;
-        if searched != before {
-            self.life.restores.searched.insert(space.clone(), searched);
+        if closing.is_none() && self.life.restores.is_putting_back(space) {
+            self.life.restores.progress.insert(space.clone(), progress);
         }
         if was_closed && !self.life.restores.has_closed(space) {
             self.bring_to_its_release(context, space);

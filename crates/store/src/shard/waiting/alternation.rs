@@ -29,6 +29,8 @@ enum Party {
     Skipping,
     Firing,
     Handlers,
+    /// The space's move to its release, which fires triggers too. No write is held for it.
+    Release,
 }
 
 impl Party {
@@ -167,6 +169,16 @@ impl Shard {
         Ok(())
     }
 
+    /// For a space that could not take its release. A steady flow of commits that skip triggers would keep it out for ever.
+    pub(in crate::shard) fn line_up_release(&mut self, context: &mut Context<'_>, space: &Name) {
+        if !self.waiting.is_serving_a_line
+            && self.is_behind_other_kind(context, space, false).unwrap_or(false)
+            && self.header(context, space).is_ok_and(|header| header.lease.is_some())
+        {
+            self.waiting.alternation.join(space, Party::Release, context.now.mono).is_away = false;
+        }
+    }
+
     fn is_behind_other_kind(&mut self, context: &mut Context<'_>, space: &Name, skips: bool) -> Result<bool> {
         Ok(self.header(context, space)?.barrier().keeps_off(skips)
             && self.edit(context, space, |edit| edit.triggers().follows_derived_values())?)
@@ -198,7 +210,8 @@ impl Shard {
 
     pub(in crate::shard) fn move_line(&mut self, context: &mut Context<'_>, space: &Name) {
         // A write that goes on after a failed check meets the failure itself, and reports it.
-        while let Some(party @ (Party::Skipping | Party::Firing)) = self.waiting.alternation.first(space)
+        while let Some(party @ (Party::Skipping | Party::Firing | Party::Release)) =
+            self.waiting.alternation.first(space)
             && !self.waiting.alternation.parties(space).next().is_some_and(|it| it.is_away)
             && !self.waiting.turns.is_taken(space)
             && !self.is_behind_other_kind(context, space, party.skips()).unwrap_or(false)
@@ -211,6 +224,11 @@ impl Shard {
     fn serve_first(&mut self, context: &mut Context<'_>, space: &Name) {
         let Some(party) = self.waiting.alternation.first(space) else { return };
         self.waiting.alternation.leave(space, party, context.now.mono);
+        if party == Party::Release {
+            self.waiting.is_serving_a_line = true;
+            self.bring_to_its_release(context, space);
+            self.waiting.is_serving_a_line = false;
+        }
         let writes = self.waiting.barrier.take(Reason::Alternation, space, |write| Party::of(write) == party);
         self.serve_writes(context, writes);
     }
