@@ -936,22 +936,25 @@ paths:
       operationId: getChanges
       summary: A page of a feed's changes, for the admin or a token with `feed:NAME`. It may be empty though more follow
       parameters:
-        - { name: after, in: query, description: "The `next` of the last page. Without it, the present state comes first. `now` leaves that out. An empty one is refused", schema: { type: string } }
-        - { name: wait, in: query, description: "Seconds to wait for a change, if there is none", schema: { type: number } }
-        - { name: part, in: query, description: "Only this share of the spaces, as in 2/4. A cursor keeps its part", schema: { type: string } }
-        - { name: bytes, in: query, description: "The page has about this size at most. The default and the most is 8 MiB", schema: { $ref: "#/components/schemas/Count" } }
+        - { name: after, in: query, description: "The `next` of the last page. Without it, the present state comes first. `now` gives at once an empty page, after which all later commits come. An empty one is refused", schema: { type: string } }
+        - $ref: "#/components/parameters/feedWait"
+        - $ref: "#/components/parameters/feedPart"
+        - $ref: "#/components/parameters/feedBytes"
       responses:
-        "200":
-          description: The page, which begins with `next` and `more`. A commit's changes are adjacent, in one page, and have the same `space` and `seq`
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [changes, next, more]
-                properties:
-                  changes: { type: array, items: { $ref: "#/components/schemas/FeedChange" } }
-                  next: { type: string }
-                  more: { type: boolean, description: False once all that was committed before the request has been given }
+        "200": { $ref: "#/components/responses/FeedPage" }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: getChangesAfterLongCursor
+      summary: The same, for a cursor that is too long for a URL. It changes nothing
+      parameters:
+        - $ref: "#/components/parameters/feedWait"
+        - $ref: "#/components/parameters/feedPart"
+        - $ref: "#/components/parameters/feedBytes"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, required: [after], properties: { after: { type: string } } } } }
+      responses:
+        "200": { $ref: "#/components/responses/FeedPage" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/connect:
@@ -1503,6 +1506,9 @@ components:
     token: { type: http, scheme: bearer, bearerFormat: JWT }
 
   parameters:
+    feedWait: { name: wait, in: query, description: "Seconds to wait for a change, if there is none", schema: { type: number } }
+    feedPart: { name: part, in: query, description: "Only this share of the spaces, as in 2/4. A cursor keeps its part", schema: { type: string } }
+    feedBytes: { name: bytes, in: query, description: "The page has about this size at most. The default and the most is 8 MiB", schema: { $ref: "#/components/schemas/Count" } }
     space: { name: space, in: path, required: true, schema: { $ref: "#/components/schemas/Name" } }
     program: { name: program, in: path, required: true, schema: { $ref: "#/components/schemas/Name" } }
     name: { name: name, in: path, required: true, schema: { $ref: "#/components/schemas/Name" } }
@@ -1653,6 +1659,17 @@ components:
         previous: { type: object, required: [code, config], properties: { code: { type: string }, config: {} } }
 
   responses:
+    FeedPage:
+      description: The page, which begins with `next` and `more`. A commit's changes are adjacent, in one page, and have the same `space` and `seq`
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [changes, next, more]
+            properties:
+              changes: { type: array, items: { $ref: "#/components/schemas/FeedChange" } }
+              next: { type: string }
+              more: { type: boolean, description: False once all that was committed before the request has been given }
     Released:
       description: "`prefix`, `release` and `percent`, or the other fields for a dry run's page of 5,000 spaces"
       content:

@@ -1,4 +1,5 @@
 import signal
+import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -101,3 +102,20 @@ def test_a_lost_answer_is_never_taken_for_a_refusal(cluster, connect, proxy):
     with pytest.raises(UnavailableError) as unknown:
         connect(space, proxy.url, token=ada, timeout=1).post(*add)
     assert connect(space, token=ada).call(*add, key=unknown.value.key) == 4
+
+
+def test_a_follower_gets_its_cursor_from_now_at_once_or_an_error(cluster, connect):
+    cluster.command("feeds", "add", "all")
+    client = connect(cluster.space())
+    with closing(client.changes("all", after="now")) as pages:
+        cursor = next(pages).next
+    client.put("later", 1)
+    # It is too long for a URL.
+    pages = client.changes("all", after=cursor + " " * 70_000, follow=False)
+    assert "later" in [it.id for page in pages for it in page.changes if isinstance(it, Change)]
+
+    with socket.socket() as deaf:
+        deaf.bind(("127.0.0.1", 0))
+        away = connect(None, f"http://127.0.0.1:{deaf.getsockname()[1]}", timeout=0.2)
+        with pytest.raises(UnavailableError):
+            next(away.changes("all", after="now"))

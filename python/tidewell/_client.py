@@ -19,6 +19,8 @@ NAME = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}")
 KEY = re.compile(r"[!-~]+")
 # A wait is cut into slices, so that a silent node is noticed.
 EVENT_WAIT, FEED_WAIT = 1.0, 5.0
+# A longer one goes into the body, since many proxies take no URL of 8 KiB.
+LONGEST_CURSOR_IN_URL = 7000
 
 
 def _text(what: str, text: object) -> str:
@@ -184,15 +186,18 @@ class Calls:
         """A feed's pages from a cursor, or else from the present state. `part=(1, 4)` reads a quarter."""
         if after == "":
             raise ValueError("the cursor is empty: give one, or None to begin with the present state")
-        share, wait = part and f"{part[0]}/{part[1]}", FEED_WAIT if follow else 0
+        share = part and f"{part[0]}/{part[1]}"
         while True:
-            path = f"/v1/feeds/{_name(feed)}/changes?{_query(after=after, part=share, wait=int(wait))}"
+            # A later `now` would skip what has been committed meanwhile.
+            is_patient = follow and after != "now"
+            wait, is_long = FEED_WAIT if is_patient else 0, len(after or "") > LONGEST_CURSOR_IN_URL
+            query = _query(after=None if is_long else after, part=share, wait=int(wait))
+            method, body = ("POST", encode({"after": after})) if is_long else ("GET", None)
+            request = Request(method, f"/v1/feeds/{_name(feed)}/changes?{query}", "changes", body, wait=wait)
             try:
-                page = await self._transport.request(
-                    Request("GET", path, "changes", wait=wait), self._deadline()
-                )
+                page = await self._transport.request(request, self._deadline())
             except UnavailableError:
-                if follow:
+                if is_patient:
                     continue
                 raise
             changes = Changes.of(page)

@@ -52,13 +52,16 @@ export interface ChangePage<Value = unknown> {
 }
 
 export interface ChangesOptions extends CallOptions {
-  /** The `next` of a page. Without it, the present state comes first, and `now` leaves that out. */
+  /** The `next` of a page. Without it, the present state comes first, and `now` leaves out all before the first page. */
   after?: string | null;
   /** Only this share of the spaces, as in `2/4` for the second of four consumers. */
   part?: `${number}/${number}`;
   /** A page has about this size at most. The default and the most is 8 MiB. */
   bytes?: number;
-  /** Waits for new changes, through any outage, until `signal` aborts. Otherwise it ends once it is up to date. */
+  /**
+   * Waits for new changes, through any outage, until `signal` aborts. Otherwise it ends once it is up to date.
+   * The first page of `now` has only `timeoutMs`.
+   */
   follow?: boolean;
   /** Hears why an attempt to follow has failed, before the next is made. */
   onOutage?: (error: UnavailableError) => void;
@@ -66,7 +69,9 @@ export interface ChangesOptions extends CallOptions {
 
 const WAIT_MS = 10_000;
 const OPENING = /^\{"next":"([^"]+)","more":([tf])/;
-const LONGEST_OPENING = 32 * 1024;
+const LONGEST_OPENING = 4 * 1024 * 1024;
+/** A longer cursor goes into the body, since many proxies take no URL of 8 KiB. */
+const LONGEST_IN_URL = 7000;
 
 export const feedAt = (name: string): string => `/v1/feeds/${checkedName(name)}`;
 
@@ -83,8 +88,9 @@ export async function* pagesOf<Value>(
 
   /** `onNext` gets the cursor of a page that has more, while the rest of that is on its way. */
   function ask(after: string, waitMs: number, onNext: (next: string) => void): Promise<ChangePage<Value>> {
+    const isLong = after.length > LONGEST_IN_URL;
     const query = new URLSearchParams({
-      ...(after && { after }),
+      ...(after && !isLong && { after }),
       part,
       bytes: `${options.bytes ?? ""}`,
       wait: `${waitMs / 1000}`,
@@ -94,7 +100,13 @@ export async function* pagesOf<Value>(
       if (next && more === "t") onNext(next);
       return !next && text.length < LONGEST_OPENING;
     };
-    const request = { path: `${feedAt(name)}/changes?${query}`, gives: "changes", waitMs, onStart };
+    const request = {
+      path: `${feedAt(name)}/changes?${query}`,
+      ...(isLong && { body: JSON.stringify({ after }) }),
+      gives: "changes",
+      waitMs,
+      onStart,
+    };
     return transport.request(
       request,
       transport.terms({ timeoutMs: timeoutMs + waitMs, signal: ending.signal }),
@@ -128,6 +140,8 @@ export async function* pagesOf<Value>(
         if (follow && signal?.aborted) return;
         // One that was asked for early may have run out of time while the application had the thread.
         if (!(follow || isEarly) || !(error instanceof UnavailableError)) throw error;
+        // A later `now` would skip what has been committed meanwhile.
+        if (asked.after === "now") throw error;
         if (!isEarly) options.onOutage?.(error);
         [asked, isEarly] = [begin(asked.after, 0), false];
         continue;

@@ -52,6 +52,9 @@ test("a server adds a feed, reads its state, follows it from a cursor, and remov
     ],
   );
 
+  const tooLongForAUrl = now.after + " ".repeat(70_000);
+  assert.deepEqual((await read({ after: tooLongForAUrl })).values, [1, 2, 3]);
+
   await admin.removeFeed("search");
   await assert.rejects(read({ follow: true }), { status: 404 });
 });
@@ -99,4 +102,16 @@ test("the next page is asked for while one is on its way, and is dropped if that
   await pages.next();
   leaving.abort();
   await assert.rejects(pages.next(), { name: "AbortError" });
+});
+
+test("a follower from now does not sit out an outage, whose commits it would skip", async () => {
+  const error = { code: "unavailable", message: "a shard has no leader", retryable: true };
+  const away: typeof fetch = async () => Response.json({ error }, { status: 503 });
+  const admin = new Admin({ url: "http://127.0.0.1:7400", token: "t", timeoutMs: 200, fetch: away });
+  const pages = admin.changes("all", {
+    after: "now",
+    follow: true,
+    onOutage: () => assert.fail("it went on"),
+  });
+  await assert.rejects(pages.next(), { name: "UnavailableError" });
 });

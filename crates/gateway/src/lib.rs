@@ -87,7 +87,6 @@ pub struct Gateway {
     watches: Arc<live::Watches>,
     departure: Departure,
     trace_turns: api::TraceTurns,
-    page_turns: api::PageTurns,
 }
 
 impl Gateway {
@@ -106,7 +105,6 @@ impl Gateway {
             watches,
             departure: Departure::default(),
             trace_turns: Default::default(),
-            page_turns: Default::default(),
             backend,
         })
     }

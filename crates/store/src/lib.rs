@@ -36,7 +36,7 @@ mod shard;
 mod stats;
 
 pub use admission::{Admission, Arrival};
-pub use change_log::Scribe;
+pub use change_log::{Allowance, Scribe, change_log_bytes};
 pub use context::{Action, Config, Context, Layers, Output};
 pub use courier::Courier;
 pub use executors::Executors;

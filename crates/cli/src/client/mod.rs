@@ -163,7 +163,8 @@ impl Client {
         let (mut refusals, mut obstacle, mut last_failure) = (0, None, None);
         let (mut first_to_refuse_token, mut moves) = (None, 0);
         let mut may_have_been_repeated = false;
-        let no_answer = if request.method == Method::GET { NoAnswer::ToRead } else { NoAnswer::ToWrite };
+        let is_read = request.method == Method::GET || request.on_opening.is_some();
+        let no_answer = if is_read { NoAnswer::ToRead } else { NoAnswer::ToWrite };
         loop {
             // One attempt can outlast all patience, so that starts only with the last node's turn.
             unasked = unasked.saturating_sub(1);
@@ -320,8 +321,9 @@ impl Client {
             _ => {
                 let mut text = Vec::new();
                 if let Some(listener) = &request.on_opening {
-                    body.by_ref().take(Opening::LONGEST as u64).read_to_end(&mut text)?;
-                    Opening::of(&text).into_iter().for_each(|it| _ = listener.send((it, self.clone())));
+                    Opening::read(&mut body, &mut text)?
+                        .into_iter()
+                        .for_each(|it| _ = listener.send((it, self.clone())));
                 }
                 body.read_to_end(&mut text)?;
                 reply.text = String::from_utf8(text)

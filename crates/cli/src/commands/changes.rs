@@ -8,7 +8,7 @@ use serde::Deserialize;
 use serde_json::json;
 use serde_json::value::RawValue;
 use tidewell_model::Name;
-use tidewell_model::change_feed::{Opening, Portion};
+use tidewell_model::change_feed::{Cursor, Opening, Portion};
 use ureq::http::Method;
 
 use super::connection::Connection;
@@ -61,6 +61,7 @@ impl Changes {
             self.after.as_ref().is_none_or(|it| !it.trim().is_empty()),
             "the cursor is empty: give one, or leave out --after to begin with the present state"
         );
+        // The first page waits for nothing, not even for an outage to end, since `now` would move on meanwhile.
         let mut asked = self.ask(self.connection.open()?, self.after.clone().unwrap_or_default(), 0);
         let wait = if self.follow { WAIT_SECONDS } else { 0 };
         loop {
@@ -88,12 +89,15 @@ impl Changes {
     }
 
     fn ask(&self, client: Client, after: String, wait: u32) -> Asked {
-        let from = if after.is_empty() { String::new() } else { format!("after={}&", encode(&after)) };
         let part = self.part.map(|it| it.to_string()).unwrap_or_default();
-        let mut request = Request::new(
-            Method::GET,
-            format!("/v1/feeds/{}/changes?{from}part={part}&wait={wait}", self.name),
-        );
+        let path = format!("/v1/feeds/{}/changes?part={part}&wait={wait}", self.name);
+        let mut request = match after.len() {
+            0 => Request::new(Method::GET, path),
+            1..=Cursor::LONGEST_IN_URL => {
+                Request::new(Method::GET, format!("{path}&after={}", encode(&after)))
+            }
+            _ => Request::new(Method::POST, path).body(json!({ "after": after }).to_string()).repeatable(),
+        };
         let (listener, opening) = mpsc::channel();
         request.on_opening = Some(listener);
         let answer = std::thread::spawn(move || {

@@ -1,7 +1,8 @@
 //! Change feeds.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -323,6 +324,46 @@ fn the_command_prints_changes_and_cursors_and_follows() {
     stdout(&command(&space, "feeds remove all"));
     assert_contains(stderr(&follower.wait_with_output().unwrap()), "there is no feed");
     assert_eq!(stdout(&command(&space, "feeds remove all")), "There is no feed all\n");
+}
+
+#[test]
+fn a_cursor_that_is_too_long_for_a_url_goes_into_the_body() {
+    let space = new_space();
+    add_feed(&space, "");
+    let cursor = space.get("/v1/feeds/all/changes?after=now&wait=60").is(200)["next"].take();
+    let long = format!("{}{}", cursor.as_str().unwrap(), " ".repeat(70_000));
+    space.put("a", 1);
+    assert_contains(
+        stdout(&space.command(&["changes", "all", "--after", &long]).output().unwrap()),
+        r#""id":"a""#,
+    );
+    let post = |query: &str, body| space.send(&format!("POST /v1/feeds/all/changes{query}"), body);
+    assert_contains(post("?after=now", json!({ "after": cursor })).fails(400, "bad_request"), "not in both");
+    assert_contains(post("", json!({ "after": "" })).fails(400, "bad_request"), "no cursor of the feed");
+    post("", json!({})).fails(400, "bad_request");
+}
+
+#[test]
+fn consumers_that_take_no_pages_hold_up_no_other() {
+    let space = new_space();
+    (0..40).for_each(|id| _ = space.put(&id.to_string(), json!("x".repeat(300_000))));
+    add_feed(&space, "");
+    stdout(&command(&space, "feeds add stalled"));
+    let stall = |feed: &str| {
+        let mut socket = TcpStream::connect(space.cluster.urls()[0].trim_start_matches("http://")).unwrap();
+        let token = space.token(&["--can", &format!("feed:{feed}")]);
+        write!(
+            socket,
+            "GET /v1/feeds/{feed}/changes HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}\r\n\r\n"
+        )
+        .unwrap();
+        socket.peek(&mut [0]).unwrap();
+        socket
+    };
+    let _stalled = ["stalled", "all"].map(|feed| [feed; 8].map(stall));
+    let mut consumer = Consumer::of(&space, "");
+    consumer.catch_up();
+    consumer.assert_has(&[&space]);
 }
 
 #[test]

@@ -59,7 +59,6 @@ use crate::http::{
     Credentials, Head, JSON, LEADER, Reply, Source, Upload, bad_request, decode, error_reply, is_preflight,
     json_reply, open_error_reply, query_params, reply_of,
 };
-pub use changes::PageTurns;
 use route::{Route, SpaceRoute};
 use scope::Scope;
 pub use scope::issued;
@@ -164,10 +163,13 @@ async fn respond(
     body: Source,
     enclose: impl Fn(&mut Reply),
 ) -> hyper::Response<Bytes> {
-    // Decoded, so that a space has one account however its name is spelled.
-    let space = route.and_then(Route::space).and_then(|space| decode(space).ok());
+    // Decoded, so that a space or feed has one account however its name is spelled.
+    let owner = match route {
+        Some(Route::Changes(feed)) => decode(feed).ok().map(|feed| format!("/feeds/{feed}").into()),
+        _ => route.and_then(Route::space).and_then(|space| decode(space).ok()),
+    };
     // Backups must not share an account with sockets that have shown no token.
-    let account = gateway.memory.account(space.as_deref().unwrap_or("/"));
+    let account = gateway.memory.account(owner.as_deref().unwrap_or("/"));
     let tenant = match head.credentials {
         Credentials::Checked(claims) => claims.tenant(),
         Credentials::Header(_) => None,

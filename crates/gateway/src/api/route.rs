@@ -133,7 +133,7 @@ impl<'a> Route<'a> {
             return match (method, rest.split_once('/')) {
                 ("PUT", None) => Some(Self::PutChangeFeed(rest)),
                 ("DELETE", None) => Some(Self::RemoveChangeFeed(rest)),
-                ("GET", Some((name, "changes"))) => Some(Self::Changes(name)),
+                ("GET" | "POST", Some((name, "changes"))) => Some(Self::Changes(name)),
                 _ => None,
             };
         }

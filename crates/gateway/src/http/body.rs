@@ -129,6 +129,14 @@ impl Account<'_> {
         Ok([take(share, bytes, SMALL)?, take(whole, bytes, SMALL)?])
     }
 
+    /// What one more of its replies should take at most, if it may be of any size. However many go untaken, some room stays
+    /// for the next, and a share of the whole for other accounts.
+    pub fn spare(self) -> usize {
+        let of_share = self.memory.shares[self.share()].available_permits() / 3;
+        let of_whole = self.memory.whole.available_permits().saturating_sub(SHARE_BYTES) / 11;
+        of_share.min(of_whole).max(FREE_BYTES / 2)
+    }
+
     /// Spares the making of a reply that could not be held.
     pub fn check_room(self, bytes: usize) -> Result<(), ApiError> {
         self.hold_made(bytes, Vec::new).map(drop)
@@ -171,6 +179,11 @@ impl Tab {
 
     pub fn is_free(&self) -> bool {
         self.bytes <= FREE_BYTES
+    }
+
+    /// Takes off all but so many bytes.
+    pub fn keep(&mut self, bytes: usize) {
+        self.refund(self.bytes.saturating_sub(bytes));
     }
 
     /// Takes off bytes that turned out to be no part of the body.

@@ -19,6 +19,27 @@ use super::verdict::{Verdict, Violation};
 /// What each commit of a space has written, with what was there before it.
 pub type Writes = BTreeMap<Seq, BTreeMap<Text, (Cell, Cell)>>;
 
+/// A space's writes, also by their ids. Each new consumer asks for a state, and must not cost a pass over all of them.
+struct Past<'a> {
+    commits: &'a Writes,
+    values: BTreeMap<&'a Text, Vec<(Seq, Cell)>>,
+}
+
+impl<'a> Past<'a> {
+    fn new(commits: &'a Writes) -> Self {
+        let mut values = BTreeMap::<_, Vec<_>>::new();
+        for (&seq, commit) in commits {
+            commit.iter().for_each(|(id, cells)| values.entry(id).or_default().push((seq, cells.1)));
+        }
+        Self { commits, values }
+    }
+
+    fn state_at(&self, seq: Seq) -> Docs {
+        let value = |all: &[(Seq, Cell)]| all[..all.partition_point(|it| it.0 <= seq)].last()?.1;
+        self.values.iter().filter_map(|(&id, all)| Some((id.clone(), value(all)?))).collect()
+    }
+}
+
 type Docs = BTreeMap<Text, u32>;
 type Finding = (Violation, String);
 
@@ -49,6 +70,7 @@ pub fn check(history: &[Record], index: &Index, writes: &BTreeMap<&str, Writes>,
     let restores = Vec::from_iter(history.iter().filter(is_restore));
     let end = history.iter().rfind(|it| it.entry == Entry::Complete).map_or(0, |it| it.sent);
     let timelines = writes.keys().map(|&space| (space, Timeline::new(index, &index.spaces[space]))).collect();
+    let pasts = writes.iter().map(|(&space, writes)| (space, Past::new(writes))).collect();
     for pages in by_consumer.values() {
         for pages in pages.chunk_by(|_, next| !begins_again(next)) {
             // One that was told of commits which a restore has undone must have been reset, if it stayed to hear that.
@@ -59,7 +81,7 @@ pub fn check(history: &[Record], index: &Index, writes: &BTreeMap<&str, Writes>,
                 verdict.count("resets of a whole feed");
             }
             if pages.iter().any(has_stayed) || !is_in_doubt(&restores, &first_to_last) {
-                follow(pages, writes, &timelines, verdict);
+                follow(pages, &pasts, &timelines, verdict);
             }
         }
     }
@@ -71,7 +93,7 @@ fn begins_again(page: &Record) -> bool {
 
 fn follow(
     pages: &[&Record],
-    writes: &BTreeMap<&str, Writes>,
+    pasts: &BTreeMap<&str, Past>,
     timelines: &BTreeMap<&str, Timeline>,
     verdict: &mut Verdict,
 ) {
@@ -82,8 +104,8 @@ fn follow(
         let is_its = |space: &str| hashes.contains(hash_of_name(space));
         let mut findings = Vec::new();
         for told in told.iter().filter(|it| !it.space.is_empty()) {
-            let Some((space, writes)) =
-                writes.get_key_value(told.space.as_str()).filter(|it| is_its(it.0) && told.tenant == 0)
+            let Some((space, past)) =
+                pasts.get_key_value(told.space.as_str()).filter(|it| is_its(it.0) && told.tenant == 0)
             else {
                 findings.push((told.space.as_str(), (Violation::ForeignChange, format!("{told:?}"))));
                 continue;
@@ -93,12 +115,12 @@ fn follow(
                 Tidings::State { .. } => "pieces of state in a feed",
                 Tidings::Commit(_) => "commits in a feed",
             });
-            let finding = copies.entry(space).or_default().judge(|copy| copy.take(told, writes));
+            let finding = copies.entry(space).or_default().judge(|copy| copy.take(told, past));
             findings.extend(finding.map(|it| (*space, it)));
         }
-        for (space, writes) in writes.iter().filter(|it| *is_current && is_its(it.0)) {
+        for (space, past) in pasts.iter().filter(|it| *is_current && is_its(it.0)) {
             let floor = timelines[space].floor(page.sent);
-            let finding = copies.entry(space).or_default().judge(|copy| copy.become_current(floor, writes));
+            let finding = copies.entry(space).or_default().judge(|copy| copy.become_current(floor, past));
             findings.extend(finding.map(|it| (*space, it)));
         }
         for (space, (violation, detail)) in findings {
@@ -120,12 +142,6 @@ fn apply<'a>(docs: &mut Docs, cells: impl IntoIterator<Item = (&'a Text, Cell)>)
     }
 }
 
-fn state_at(seq: Seq, writes: &Writes) -> Docs {
-    let mut docs = Docs::new();
-    apply(&mut docs, writes.range(..=seq).flat_map(|(_, commit)| commit).map(|(id, cells)| (id, cells.1)));
-    docs
-}
-
 impl Copy {
     fn judge(&mut self, step: impl FnOnce(&mut Self) -> Result<(), Finding>) -> Option<Finding> {
         let finding = (!self.is_wrong).then(|| step(self).err()).flatten();
@@ -137,7 +153,7 @@ impl Copy {
         self.is_whole || *id <= self.through
     }
 
-    fn take(&mut self, Told { seq, tidings, .. }: &Told, writes: &Writes) -> Result<(), Finding> {
+    fn take(&mut self, Told { seq, tidings, .. }: &Told, past: &Past) -> Result<(), Finding> {
         let is_commit = matches!(tidings, Tidings::Commit(_));
         if *seq < self.seq + Seq::from(is_commit) {
             return Err((Violation::ChangeOrder, format!("seq {seq} came after {}", self.seq)));
@@ -151,24 +167,24 @@ impl Copy {
                         format!("the state of {through} came twice, with no reset"),
                     ));
                 }
-                self.pass_to(*seq, writes)?;
+                self.pass_to(*seq, past)?;
                 apply(&mut self.docs, cells.iter().map(|(id, cell)| (id, *cell)));
                 self.through = through.clone();
-                self.compare(writes)?;
+                self.compare(past)?;
             }
             Tidings::Commit(cells) => {
-                self.pass_to(seq - 1, writes)?;
-                let written = |id| Some(writes.get(seq)?.get(id)?.1);
+                self.pass_to(seq - 1, past)?;
+                let written = |id| Some(past.commits.get(seq)?.get(id)?.1);
                 if let Some(wrong) = cells.iter().find(|(id, cell)| written(id) != Some(*cell)) {
                     return Err((Violation::PhantomChange, format!("seq {seq} did not write {wrong:?}")));
                 }
                 let ends_the_state = cells.iter().any(|(id, _)| !self.has_had(id));
                 apply(&mut self.docs, cells.iter().map(|(id, cell)| (id, *cell)));
                 self.is_whole |= ends_the_state;
-                self.demand_none_but(cells, *seq, writes)?;
+                self.demand_none_but(cells, *seq, past)?;
                 self.seq = *seq;
                 if ends_the_state {
-                    self.compare(writes)?;
+                    self.compare(past)?;
                 }
             }
         }
@@ -176,13 +192,13 @@ impl Copy {
     }
 
     /// The space's seq was at least `floor` when the page was asked for.
-    fn become_current(&mut self, floor: Seq, writes: &Writes) -> Result<(), Finding> {
-        self.pass_to(floor.max(self.seq), writes)?;
+    fn become_current(&mut self, floor: Seq, past: &Past) -> Result<(), Finding> {
+        self.pass_to(floor.max(self.seq), past)?;
         if std::mem::replace(&mut self.is_whole, true) {
             return Ok(());
         }
         // The end of its state tells no seq if it has no document, so that may have been any later one.
-        let (mut docs, later) = (state_at(self.seq, writes), writes.range(self.seq + 1..));
+        let (mut docs, later) = (past.state_at(self.seq), past.commits.range(self.seq + 1..));
         for (seq, commit) in
             later.take_while(|(_, commit)| commit.iter().all(|(id, it)| *id > self.through || it.0 == it.1))
         {
@@ -192,24 +208,27 @@ impl Copy {
             apply(&mut docs, commit.iter().map(|(id, cells)| (id, cells.1)));
             self.seq = *seq;
         }
-        self.compare(writes)
+        self.compare(past)
     }
 
     /// It has been told of no commit up to there.
-    fn pass_to(&mut self, seq: Seq, writes: &Writes) -> Result<(), Finding> {
-        for (&skipped, _) in writes.range((Excluded(self.seq), Included(seq))) {
-            self.demand_none_but(&[], skipped, writes)?;
+    fn pass_to(&mut self, seq: Seq, past: &Past) -> Result<(), Finding> {
+        let has_had_any = self.is_whole || !self.through.is_empty();
+        for (&skipped, _) in
+            past.commits.range((Excluded(self.seq), Included(seq))).take_while(|_| has_had_any)
+        {
+            self.demand_none_but(&[], skipped, past)?;
         }
         self.seq = seq;
         Ok(())
     }
 
     /// A wave need not write what its runs have left as it was.
-    fn demand_none_but(&self, told: &[(Text, Cell)], seq: Seq, writes: &Writes) -> Result<(), Finding> {
+    fn demand_none_but(&self, told: &[(Text, Cell)], seq: Seq, past: &Past) -> Result<(), Finding> {
         let is_missing = |(id, (before, after)): &(&Text, &(Cell, Cell))| {
             before != after && self.has_had(id) && told.iter().all(|it| it.0 != **id)
         };
-        match writes.get(&seq).into_iter().flatten().find(is_missing) {
+        match past.commits.get(&seq).into_iter().flatten().find(is_missing) {
             Some(missing) => {
                 Err((Violation::ChangeSkipped, format!("it was not told of {missing:?} at seq {seq}")))
             }
@@ -217,8 +236,8 @@ impl Copy {
         }
     }
 
-    fn compare(&self, writes: &Writes) -> Result<(), Finding> {
-        let mut due = state_at(self.seq, writes);
+    fn compare(&self, past: &Past) -> Result<(), Finding> {
+        let mut due = past.state_at(self.seq);
         due.retain(|id, _| self.has_had(id));
         match due.keys().chain(self.docs.keys()).find(|&id| due.get(id) != self.docs.get(id)) {
             Some(id) => {
@@ -250,15 +269,15 @@ mod tests {
             (6, commit(&[("a", Some(2), Some(3))])),
             (8, commit(&[("a", Some(3), None), ("b", Some(2), Some(4))])),
         ]);
-        let mut copy = Copy::default();
+        let (mut copy, past) = (Copy::default(), Past::new(&writes));
         let told = told.iter().map(|(seq, it)| Told {
             space: "s".into(),
             tenant: 0,
             seq: *seq,
             tidings: it.clone(),
         });
-        let result = told.into_iter().try_for_each(|told| copy.take(&told, &writes));
-        result.and_then(|()| copy.become_current(9, &writes)).err().map(|it| it.0)
+        let result = told.into_iter().try_for_each(|told| copy.take(&told, &past));
+        result.and_then(|()| copy.become_current(9, &past)).err().map(|it| it.0)
     }
 
     fn state(seq: Seq, id: &str, value: u32) -> (Seq, Tidings) {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tidewell_model::change_feed::Opening;
+use tidewell_model::change_feed::{Cursor, Opening};
 use tidewell_model::{Seq, Tenant, Text};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
@@ -47,8 +47,12 @@ pub struct Change<V = Value> {
 impl Request {
     /// An empty `after` begins with the state. `query` may add `part` and `bytes`.
     pub fn changes(feed: &str, after: &str, wait: Duration, query: &str) -> Self {
-        let after = if after.is_empty() { String::new() } else { format!("after={after}&") };
-        Self::get(format!("/v1/feeds/{feed}/changes?{after}wait={}&{query}", wait.as_secs_f32()))
+        let path = format!("/v1/feeds/{feed}/changes?wait={}&{query}", wait.as_secs_f32());
+        match after.len() {
+            0 => Self::get(path),
+            1..=Cursor::LONGEST_IN_URL => Self::get(format!("{path}&after={after}")),
+            _ => Self::new(Method::POST, path).json(&json!({ "after": after })),
+        }
     }
 }
 

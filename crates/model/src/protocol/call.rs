@@ -96,7 +96,13 @@ impl Call {
             }
             Self::ClearFaults(hash) => Message::ClearFaults { id, hash: *hash },
             Self::Settle(hash, settings) => Message::Settle { id, hash: *hash, settings: settings.clone() },
-            Self::Changes(ask) => Message::Changes { id, ask: Box::new(ask.clone()) },
+            Self::Changes(ask) => {
+                let mut ask = Box::new(ask.clone());
+                match ask.conditions.take() {
+                    Some(conditions) => Message::ChangesIf { id, ask, conditions: conditions.into() },
+                    None => Message::Changes { id, ask },
+                }
+            }
             Self::Tally(hash, prefix) => Message::Tally { id, hash: *hash, prefix: prefix.clone() },
             &Self::Cut(hash, step) => Message::Cut { id, hash, step },
             Self::Pinned(_, space, read) => {

@@ -126,6 +126,15 @@ pub enum Message {
     },
     /// From version 7. From a store to all copies of its shards, again and again while it has little free disk.
     Room(Room),
+    /// In place of `Changes`, from version 7.
+    ChangesIf {
+        id: CallId,
+        ask: Box<crate::change_feed::Ask>,
+        conditions: Box<crate::change_feed::Conditions>,
+    },
+    /// From a store whose change logs have outgrown their part of its disk, to the leaders of those that have more than
+    /// these bytes. From version 7.
+    ChangeLogRoom(u64),
 }
 
 /// What a store's disk can take until it next says so.

@@ -90,6 +90,8 @@ impl Label {
             | Message::ShortOfRoom
             | Message::Room(_)
             | Message::Changes { .. }
+            | Message::ChangesIf { .. }
+            | Message::ChangeLogRoom(_)
             | Message::Succession(_)
             | Message::Reread(_)
             | Message::Backup(_)

@@ -16,6 +16,8 @@ use tidewell_store::AgeClock;
 pub(super) struct Reign {
     pub leadership: Leadership,
     pub age_clock: AgeClock,
+    /// Stands for the last row of the change log, when the last of them ended.
+    pub heir_of_log: Leadership,
 }
 
 /// Each entry serves at most one session, the next of its shard.
@@ -69,7 +71,11 @@ mod tests {
     /// Which of the sessions keep the leadership, after a complete one of 0 ..= 99 in generation 3 and term 7.
     fn keepers<const N: usize>(sessions: [(Route, bool); N]) -> [bool; N] {
         let mut lineage = Lineage::default();
-        let reign = Reign { leadership: Leadership::draw(&[1]), age_clock: AgeClock::default() };
+        let reign = Reign {
+            leadership: Leadership::draw(&[1]),
+            age_clock: AgeClock::default(),
+            heir_of_log: Leadership::NONE,
+        };
         lineage.on_last_proposal(reign, route(0, 99, 3, 7));
         sessions.map(|(route, is_first)| lineage.inherit(&route, is_first).is_some())
     }

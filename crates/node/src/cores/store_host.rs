@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_control::{Activity, Appetite, Policy, Remarks, ShardReport};
-use tidewell_model::change_feed::Terms;
+use tidewell_model::change_feed::Ask;
 use tidewell_model::cluster::{CONTROL_GROUP, ClusterMessage, MapChange};
 use tidewell_model::era::Era;
 use tidewell_model::following::{BackupNotice, ShardLog};
@@ -178,7 +178,7 @@ impl<E: Engine> StoreHost<E> {
     pub fn on_map(&mut self, change: &MapChange) {
         self.smallest_disk = change.smallest_disk.or(self.smallest_disk);
         self.version = change.cluster_version.unwrap_or(self.version);
-        change.settings.iter().for_each(|settings| self.change_logs.on_map(Terms::of(settings)));
+        self.change_logs.on_map(change);
         self.steering.on_map(&mut self.replicas, change);
     }
 
@@ -238,14 +238,11 @@ impl<E: Engine> StoreHost<E> {
             }
             Message::Room(room) => tell_all(&mut self.news, || Item::Room(from, room)),
             Message::ShortOfRoom => self.change_logs.on_short_of_room(from, now),
-            Message::Changes { id, ask } => match self.replicas.leader_of(ask.track.hash()) {
-                Some(mut leader) => {
-                    let is_hasty = ask.is_hasty;
-                    let job = ReadJob::on_this_copy(from, id, None, Request::Changes(ask, None));
-                    if is_hasty { self.reads.push(job) } else { leader.hold(Action::Read(job).into()) }
-                }
-                None => self.redirect(from, id, ask.track.hash()),
-            },
+            Message::ChangeLogRoom(bytes) => self.change_logs.on_room(from, bytes, now),
+            Message::Changes { id, ask } => self.ask_for_changes(from, id, *ask),
+            Message::ChangesIf { id, ask, conditions } => {
+                self.ask_for_changes(from, id, Ask { conditions: Some(*conditions), ..*ask })
+            }
             Message::Succession(message) => self.succession.receive(now, from, *message),
             Message::Backup(notice) => self.on_backup(*notice),
             Message::Reread(job) => self.reads.push(*job),
@@ -257,6 +254,19 @@ impl<E: Engine> StoreHost<E> {
                 self.steering.pass_to_foreman(&mut self.replicas, now, from, &bytes)
             }
             _ => {}
+        }
+    }
+
+    fn ask_for_changes(&mut self, from: NodeId, id: CallId, ask: Ask) {
+        if let Err(error) = self.change_logs.admit(&ask) {
+            return self.work.messages.push((from, Message::Reply { id, result: Err(error.into()) }));
+        }
+        let (hash, is_hasty) = (ask.track.hash(), ask.is_hasty);
+        let job = ReadJob::on_this_copy(from, id, None, Request::Changes(ask.into(), None));
+        match self.replicas.leader_of(hash) {
+            Some(_) if is_hasty => self.reads.push(job),
+            Some(mut leader) => leader.hold(Action::Read(job).into()),
+            None => self.redirect(from, id, hash),
         }
     }
 
@@ -510,9 +520,12 @@ impl<E: Engine> StoreHost<E> {
 
     fn tend_change_logs(&mut self) {
         let now = self.millis();
-        let due = self.change_logs.due(now);
-        let copies = if due.is_empty() { 1 } else { self.replicas.held().count().max(1) };
-        let disk_bytes = self.smallest_disk.unwrap_or(self.disk_bytes) / copies as u64;
+        let Some(due) = self.change_logs.due(now) else { return };
+        let (copies, snapshot) =
+            (self.replicas.routes().filter(|it| it.shard != CONTROL_GROUP), || self.replicas.snapshot());
+        self.work.messages.extend(self.change_logs.weigh(copies, snapshot, self.disk_bytes));
+        let disk_bytes =
+            self.smallest_disk.unwrap_or(self.disk_bytes) / self.replicas.held().count().max(1) as u64;
         for group in due {
             let rows = self.change_logs.tend(&self.delegated[&group].route, disk_bytes, now);
             if !rows.is_empty() {
@@ -606,10 +619,10 @@ impl<E: Engine> StoreHost<E> {
             return;
         };
         mark!("every lane has handed in its last proposal");
-        self.change_logs.end(group);
+        let heir_of_log = self.change_logs.end(group);
         self.replicas.end_delegation(group);
         if let Some(present) = self.replicas.route(group) {
-            let reign = Reign { leadership: session.leadership, age_clock };
+            let reign = Reign { leadership: session.leadership, age_clock, heir_of_log };
             self.lineage.on_last_proposal(reign, Route { term, range: route.range, ..present });
         }
     }
@@ -691,12 +704,13 @@ impl<E: Engine> StoreHost<E> {
         leader.delegate();
         self.sessions += 1;
         let route = Route { range: leader.range(), ..route };
-        let Reign { leadership, age_clock } =
+        let Reign { leadership, age_clock, heir_of_log } =
             self.lineage.inherit(&route, is_first).unwrap_or_else(|| Reign {
                 leadership: Leadership::draw(&[self.boot, self.sessions]),
                 age_clock: AgeClock::default(),
+                heir_of_log: Leadership::NONE,
             });
-        if let Some(error) = self.change_logs.begin(&leader, &route, leadership, now) {
+        if let Some(error) = self.change_logs.begin(&leader, &route, (leadership, heir_of_log), now) {
             self.on_report(Report::ReadError(route.range.first, error));
         }
         tracing::info!(shard = group, term, %leadership, "leading");

@@ -9,11 +9,11 @@ mod state;
 mod stride;
 
 use serde::{Deserialize, Serialize};
-use tidewell_model::change_feed::Terms;
+use tidewell_model::change_feed::{Position, Terms};
 use tidewell_model::storage::{Period, Table, View};
 use tidewell_model::{Leadership, Millis, SpaceHash};
 
-pub use self::scribe::Scribe;
+pub use self::scribe::{Allowance, Scribe};
 pub(crate) use self::stride::take_stride;
 use crate::format::{Row, check_format, decode};
 use crate::problem::Result;
@@ -47,7 +47,8 @@ struct Segment {
 /// What a row has before its records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Preamble {
-    /// Of the row before.
+    /// Of the row before. From version 7, the first row of an upper half may have the [heir](Position::heir) of the last
+    /// row before its split.
     previous_author: Leadership,
     author: Leadership,
     /// The shard's last hash. All beyond it had gone to other logs.
@@ -69,4 +70,17 @@ impl Head {
         let Some(row) = view.get(Table::Data, &head_key(log))? else { return Ok(None) };
         check_format(&row).map(|()| decode(&row))
     }
+
+    fn end(&self, log: SpaceHash) -> Position {
+        Position { log, row: self.last_row, author: self.author }
+    }
+
+    fn bytes(&self) -> u64 {
+        self.segments.iter().map(|it| it.bytes).sum()
+    }
+}
+
+/// What the change log of the shard that begins at `log` takes on this copy, or 0 if that cannot be read.
+pub fn change_log_bytes(view: &dyn View, log: SpaceHash) -> u64 {
+    Head::read(view, log).ok().flatten().map_or(0, |head| head.bytes())
 }

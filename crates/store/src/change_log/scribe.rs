@@ -12,10 +12,19 @@ use crate::rules::surely;
 /// A log has about so many segments, and so keeps an eighth more than it must.
 const SEGMENTS: u64 = 8;
 const SHORTEST_SEGMENT: Millis = 2_000;
-/// However little room there is, a consumer that keeps up has this long to read a row.
-const LEAST_KEPT: Millis = 10_000;
 /// An idle log's age is saved this often.
 const LONGEST_UNSAVED: Millis = 600_000;
+
+/// How much room a log has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Allowance {
+    /// Beyond this, it drops its oldest rows.
+    pub most_bytes: u64,
+    /// But a consumer has this long to read a row.
+    pub least_kept: Millis,
+    /// What it would have if all logs on its store were alike.
+    pub even_share: u64,
+}
 
 #[derive(Debug)]
 pub struct Scribe {
@@ -26,7 +35,7 @@ pub struct Scribe {
     terms: Terms,
     /// The monotonic time at which the head's age held.
     aged_at: Millis,
-    most_bytes: u64,
+    even_share: u64,
 }
 
 impl Scribe {
@@ -42,7 +51,19 @@ impl Scribe {
             Ok(head) => (head.unwrap_or_default(), None),
             Err(problem) => (Head::default(), Some(ReadError(problem.into_error().message))),
         };
-        (Self { range, leadership, terms: head.terms, head, aged_at: now, most_bytes: u64::MAX }, error)
+        (Self { range, leadership, terms: head.terms, head, aged_at: now, even_share: u64::MAX }, error)
+    }
+
+    /// For the log of a shard that splits off after the last row.
+    pub fn heir(&self) -> Leadership {
+        self.head.end(self.range.first).heir()
+    }
+
+    /// After a split. A consumer that has followed the whole up to it then knows this log for its sequel, in any era.
+    pub fn inherit(&mut self, heir: Leadership) {
+        if self.head.last_row == 0 {
+            self.head.author = heir;
+        }
     }
 
     /// Before any records that were made under them.
@@ -56,7 +77,7 @@ impl Scribe {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.head.segments.iter().map(|it| it.bytes).sum()
+        self.head.bytes()
     }
 
     fn age(&self, now: Millis) -> Millis {
@@ -66,10 +87,11 @@ impl Scribe {
     /// What it writes must commit together with the changes that the records tell of.
     pub fn append(&mut self, txn: &mut dyn Txn, records: &[u8], now: Millis) {
         let Some(keep) = self.terms.keep else { return };
+        let most_bytes = self.even_share.max(self.bytes()) / SEGMENTS;
         let (age, head) = (self.age(now), &mut self.head);
         let has_room = |it: &Segment| {
             let span = age - it.ages.0;
-            span < SHORTEST_SEGMENT || span < keep / SEGMENTS && it.bytes < self.most_bytes / SEGMENTS
+            span < SHORTEST_SEGMENT || span < keep / SEGMENTS && it.bytes < most_bytes
         };
         head.last_row += 1;
         if !head.segments.last().is_some_and(has_room) {
@@ -89,9 +111,10 @@ impl Scribe {
         self.save_head(txn, now);
     }
 
-    /// Now and then. Drops what is too old, and the oldest rows of a log that has more than `most_bytes`.
-    pub fn tend(&mut self, txn: &mut dyn Txn, most_bytes: u64, now: Millis) {
-        self.most_bytes = most_bytes;
+    /// Now and then. Drops what is too old, and the oldest rows of a log that has more than it is allowed.
+    pub fn tend(&mut self, txn: &mut dyn Txn, allowance: Allowance, now: Millis) {
+        let Allowance { most_bytes, least_kept, even_share } = allowance;
+        self.even_share = even_share.min(most_bytes);
         let Some(keep) = self.terms.keep else { return self.erase(txn) };
         if self.head.last_row == 0 {
             // Its author then tells this history from any other, also while nothing changes.
@@ -100,7 +123,7 @@ impl Scribe {
         let (age, count) = (self.age(now), self.head.segments.len());
         while let Some(&oldest) = self.head.segments.first() {
             let unwritten_for = age - oldest.ages.1;
-            let lacks_room = self.bytes() > most_bytes && unwritten_for >= LEAST_KEPT;
+            let lacks_room = self.bytes() > most_bytes && unwritten_for >= least_kept;
             if unwritten_for < surely(keep) && !lacks_room {
                 break;
             }

@@ -2,70 +2,93 @@
 
 use tidewell_model::backup::being_restored;
 use tidewell_model::change_feed::records::{Doc, Kind, Subject, Writer};
-use tidewell_model::change_feed::{Begun, Stretch, covers};
-use tidewell_model::storage::View;
+use tidewell_model::change_feed::{Begun, MOST_STRETCHES, Stretch, covers};
+use tidewell_model::storage::{HashRange, View};
 use tidewell_model::{DocId, ErrorCode, Json, Name};
 
 use super::stride::Haul;
 use crate::format::rows::DOCS;
-use crate::format::{Header, Reader, SpacePrefix, Span};
+use crate::format::{Reader, SpacePrefix, Span};
 use crate::problem::{Problem, Result};
 use crate::serve::{id_in, space_after};
 
 /// What finding a space and its header counts for.
 const SPACE_BYTES: usize = 4 << 10;
 
-pub enum Halt {
+enum Halt {
     Full,
-    /// Before a space that is being restored.
-    Closed(Name),
+    /// The stretch now begins with a space that is being restored, or at a malformed row.
+    Obstacle(Problem),
 }
 
-/// Takes what it has read off the stretches. It gets on even if the haul is full. `None` at their end.
-pub fn read(view: &dyn View, stretches: &mut Vec<Stretch>, haul: &mut Haul<'_>) -> Result<Option<Halt>> {
-    while let Some(stretch) = stretches.first_mut() {
-        if let Some(halt) = read_stretch(view, stretch, haul)? {
-            return Ok(Some(halt));
+/// Takes what it has read off the stretches. It gets on even if the haul is full. What cannot be read stays in a stretch of
+/// its own. Gives the reason for one of those, if the reading can get no further.
+pub fn read(view: &dyn View, stretches: &mut Vec<Stretch>, haul: &mut Haul<'_>) -> Result<Option<Problem>> {
+    let (mut at, mut obstacle, weight_of_log) = (0, None, haul.weight);
+    while let Some(stretch) = stretches.get_mut(at) {
+        match read_stretch(view, stretch, haul, weight_of_log)? {
+            None => drop(stretches.remove(at)),
+            Some(Halt::Full) => return Ok(None),
+            Some(Halt::Obstacle(problem)) => {
+                let (HashRange { first, last }, resets) = (stretch.range, stretch.resets);
+                if first < last && stretches.len() < MOST_STRETCHES {
+                    stretches[at].range.last = first;
+                    let range = HashRange { first: first + 1, last };
+                    stretches.insert(at + 1, Stretch { range, begun: None, resets });
+                }
+                (at, obstacle) = (at + 1, obstacle.or(Some(problem)));
+            }
         }
-        stretches.remove(0);
     }
-    Ok(None)
+    Ok(obstacle)
 }
 
-fn read_stretch(view: &dyn View, stretch: &mut Stretch, haul: &mut Haul<'_>) -> Result<Option<Halt>> {
+fn read_stretch(
+    view: &dyn View,
+    stretch: &mut Stretch,
+    haul: &mut Haul<'_>,
+    weight_of_log: usize,
+) -> Result<Option<Halt>> {
     let mut is_first = true;
-    let (begun, mut after) = stretch.begun.take().map(|it| (it.space, it.through)).unzip();
     // A client may have made it up.
-    let mut next = match begun.filter(|it| it.space_hash() == stretch.range.first) {
+    stretch.begun.take_if(|it| it.space.space_hash() != stretch.range.first);
+    let mut next = match &stretch.begun {
         None => space_after(view, stretch.range, None)?,
-        begun => begun,
+        Some(begun) => Some(begun.space.clone()),
     };
     while let Some(space) = next {
         let hash = space.space_hash();
         let is_new_hash = std::mem::replace(&mut stretch.range.first, hash) < hash;
-        if is_new_hash && haul.is_full() {
+        // Obstacles alone do not fill it, or it would never get past them.
+        if is_new_hash && haul.is_full() && (!is_first || haul.weight > weight_of_log) {
             return Ok(Some(Halt::Full));
         }
         haul.read_bytes += SPACE_BYTES;
         if covers(haul.prefix, &space) {
             let rows = Reader { view, space: &space, prefix: &SpacePrefix::of(&space) };
-            let header = rows.header().map_err(|it| naming(&space, it))?;
-            if header.cold.life.restoring.is_some() {
-                // A stretch cannot begin between two spaces of one hash.
-                if !is_first && !is_new_hash {
-                    return Err(Problem::Refused(being_restored(&space)));
+            let (length, weight) = (haul.records.len(), haul.weight);
+            let read = read_space(rows, stretch.begun.as_ref().map(|it| &it.through), stretch.resets, haul);
+            // A stretch cannot begin between two spaces of one hash.
+            let may_halt = is_first || is_new_hash;
+            let halt = match read.map_err(|it| naming(&space, it)) {
+                Ok(_) if may_halt && haul.weight > haul.most_weight && weight > weight_of_log => {
+                    Some(Halt::Full)
                 }
-                stretch.begun = after.map(|through| Begun { space: space.clone(), through });
-                return Ok(Some(Halt::Closed(space)));
-            }
-            let stopped_at = read_space(rows, &header, after.take(), stretch.resets, haul)
-                .map_err(|it| naming(&space, it))?;
-            if let Some(through) = stopped_at {
-                stretch.begun = Some(Begun { space, through });
-                return Ok(Some(Halt::Full));
+                Ok(None) => None,
+                Ok(Some(through)) => {
+                    stretch.begun = Some(Begun { space, through });
+                    return Ok(Some(Halt::Full));
+                }
+                Err(problem @ Problem::Refused(_)) if may_halt => Some(Halt::Obstacle(problem)),
+                Err(problem) => return Err(problem),
+            };
+            if halt.is_some() {
+                haul.records.truncate(length);
+                haul.weight = weight;
+                return Ok(halt);
             }
         }
-        (next, is_first) = (space_after(view, stretch.range, Some(&space))?, false);
+        (stretch.begun, next, is_first) = (None, space_after(view, stretch.range, Some(&space))?, false);
     }
     Ok(None)
 }
@@ -73,11 +96,14 @@ fn read_stretch(view: &dyn View, stretch: &mut Stretch, haul: &mut Haul<'_>) -> 
 /// Gives the last document that it has read, if more follow.
 fn read_space(
     rows: Reader<'_>,
-    header: &Header,
-    after: Option<DocId>,
+    after: Option<&DocId>,
     resets: bool,
     haul: &mut Haul<'_>,
 ) -> Result<Option<DocId>> {
+    let header = rows.header()?;
+    if header.cold.life.restoring.is_some() {
+        return Err(Problem::Refused(being_restored(rows.space)));
+    }
     if header.seq == 0 {
         return Ok(None);
     }
@@ -89,20 +115,26 @@ fn read_space(
     if header.is_erasing() {
         return Ok(None);
     }
-    let room = haul.most_weight.saturating_sub(haul.weight);
+    let [enough, most] = [haul.enough, haul.most_weight].map(|it| it.saturating_sub(haul.weight));
     let (mut writer, mut last, mut is_cut) =
         (Writer::new(&mut haul.records, subject(Kind::State)), None, false);
-    rows.scan(&DOCS, &Span::all().after(after.as_ref()), |key, row| {
-        is_cut = last.is_some() && writer.weight() >= room;
+    let scanned = rows.scan(&DOCS, &Span::all().after(after), |key, row| {
+        let id = id_in(key).ok_or(DOCS.malformed())?;
+        // As a list shows it, should it be no JSON.
+        let value = Json::of(&DOCS.decode(row)?.value.map_err(|_| DOCS.malformed())?);
+        let doc = Doc::new(&id, None, Some(value.as_bytes()));
+        is_cut = last.is_some() && (writer.weight() >= enough || writer.weight_with(doc) > most);
         if !is_cut {
-            let id = id_in(key).ok_or(DOCS.malformed())?;
-            let value = DOCS.decode(row)?.value.map_err(|_| DOCS.malformed())?;
-            // As a list shows it, should it be no JSON.
-            writer.add(Doc::new(&id, None, Some(Json::of(&value).as_bytes())));
+            writer.add(doc);
             last = Some(id);
         }
         Ok(!is_cut)
-    })?;
+    });
+    match scanned {
+        // The next stride begins with it.
+        Err(Problem::Malformed(_)) if last.is_some() => is_cut = true,
+        other => drop(other?),
+    }
     haul.weight += writer.finish();
     Ok(last.filter(|_| is_cut))
 }

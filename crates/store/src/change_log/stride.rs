@@ -1,17 +1,16 @@
 //! Taking a consumer's track some way along a change log, within one snapshot.
 
-use tidewell_model::backup::being_restored;
 use tidewell_model::change_feed::records::{Kind, Record, Writer};
-use tidewell_model::change_feed::{Ask, Given, Position, Stride, Track, covers};
+use tidewell_model::change_feed::{Ask, ChangeFeed, Conditions, Given, Position, Stride, Track, covers};
 use tidewell_model::era::Era;
 use tidewell_model::ids::hash_of_name;
 use tidewell_model::storage::{HashRange, Scan, Table, View};
 use tidewell_model::{Leadership, SpaceHash, mark};
 
-use super::state::{self, Halt};
-use super::{Head, Preamble, row_key};
+use super::{Head, Preamble, row_key, state};
 use crate::format::{check_format, decode_start};
-use crate::problem::{Problem, Result};
+use crate::problem::Result;
+use crate::shard::{saved_revision, saved_settings};
 
 /// For each byte that a stride may weigh, it passes over so many that its consumer does not want.
 const PASSED_PER_WEIGHT: usize = 16;
@@ -23,6 +22,9 @@ pub(super) struct Haul<'a> {
     pub prefix: &'a str,
     pub records: Vec<u8>,
     pub weight: usize,
+    /// It ends once it has this weight.
+    pub enough: usize,
+    /// It passes this only with its first row, and its first document of state.
     pub most_weight: usize,
     pub read_bytes: usize,
 }
@@ -33,7 +35,7 @@ impl Haul<'_> {
     }
 
     pub fn is_full(&self) -> bool {
-        self.weight >= self.most_weight || self.read_bytes >= PASSED_PER_WEIGHT * self.most_weight
+        self.weight >= self.enough || self.read_bytes >= PASSED_PER_WEIGHT * self.enough
     }
 }
 
@@ -52,6 +54,10 @@ enum Stop {
 struct Walk<'a> {
     view: &'a dyn View,
     era: Era,
+    /// As the track's.
+    is_same_era: bool,
+    /// The asker's cluster has version 7, in which the log of an upper half names the last row before its split.
+    has_heirs: bool,
     track: Track,
     position: Position,
     /// What has split off.
@@ -61,66 +67,102 @@ struct Walk<'a> {
 
 /// `shard` and `era` must be those of the snapshot itself, which must hold all that has been confirmed unless the ask is hasty.
 pub fn take_stride(view: &dyn View, ask: &Ask, shard: HashRange, era: Era) -> Result<Stride> {
-    let (head, mut track) = (Head::read(view, shard.first)?.unwrap_or_default(), ask.track.clone());
-    let (is_same_era, mut upper) = (track.era.is_none_or(|it| it == era), Vec::new());
-    if ask.is_hasty && (track.era != Some(era) || !track.stretches.is_empty()) {
+    let is_allowed = ask.conditions.as_ref().map_or(Ok(true), |it| has_feed(view, shard.first, it))?;
+    let stride = if is_allowed { take_allowed(view, ask, shard, era)? } else { Stride::Astray };
+    let most_weight = ask.conditions.as_ref().map_or(usize::MAX, |it| it.most_weight);
+    Ok(match stride {
+        Stride::Astray if ask.is_hasty => Stride::Unsure,
+        Stride::Astray => {
+            mark!("a cursor is of another history than its change log");
+            Stride::Astray
+        }
+        Stride::Taken { weight, .. } if weight > most_weight => Stride::TooHeavy(weight),
+        stride => stride,
+    })
+}
+
+/// By the settings in the very snapshot that is read, so nothing that was written after a feed's removal is given under it.
+fn has_feed(view: &dyn View, log: SpaceHash, Conditions { revision, feed, .. }: &Conditions) -> Result<bool> {
+    let (name, id) = feed;
+    Ok(saved_revision(view, log)? == *revision
+        || saved_settings(view, log)?.get(name).is_some_and(|it: ChangeFeed| it.id == *id))
+}
+
+fn take_allowed(view: &dyn View, ask: &Ask, shard: HashRange, era: Era) -> Result<Stride> {
+    let (head, track) = (Head::read(view, shard.first)?.unwrap_or_default(), ask.track.clone());
+    let is_same_era = track.era.is_none_or(|it| it == era);
+    if ask.is_hasty && (track.era != Some(era) || track.position.is_none() || !track.stretches.is_empty()) {
         return Ok(Stride::Unsure);
     }
-    let position = match track.position {
-        Some(it) if it.log == shard.first && it.row <= head.last_row && (it.row > 0 || is_same_era) => it,
-        _ if ask.is_hasty => return Ok(Stride::Unsure),
-        None if is_same_era => {
-            upper.extend(
-                track
-                    .range
-                    .is_divided_at(shard.last.wrapping_add(1))
-                    .then(|| track.split_off(shard.last + 1)),
-            );
-            Position { log: shard.first, row: head.last_row, author: head.author }
-        }
-        _ => return Ok(astray()),
-    };
     let haul = Haul {
         prefix: &ask.prefix,
         records: Vec::new(),
         weight: 0,
-        most_weight: ask.weight.max(1),
+        enough: ask.weight.max(1),
+        most_weight: ask.conditions.as_ref().map_or(usize::MAX, |it| it.most_weight),
         read_bytes: 0,
     };
-    let mut walk = Walk { view, era, track, position, upper, haul };
-    let stop = walk.follow(&head, shard.last)?;
-    let Walk { mut track, position, upper, mut haul, .. } = walk;
+    let (end, has_heirs) = (head.end(shard.first), ask.conditions.is_some());
+    let (position, upper) = (track.position.unwrap_or(end), Vec::new());
+    let mut walk = Walk { view, era, is_same_era, has_heirs, track, position, upper, haul };
+    let stop = match ask.track.position {
+        Some(it) if it.log == end.log && it.row <= end.row => walk.follow(&head, shard.last)?,
+        None if is_same_era => walk.leap_to(end, shard.last),
+        _ => Stop::Astray,
+    };
     match stop {
-        Stop::Astray | Stop::Gap if ask.is_hasty => return Ok(Stride::Unsure),
-        Stop::Astray => return Ok(astray()),
-        Stop::Gap if !is_same_era => return Ok(astray()),
+        Stop::Astray => return Ok(Stride::Astray),
+        Stop::Gap if ask.is_hasty || !is_same_era => return Ok(Stride::Astray),
         Stop::Gap => {
             mark!("a consumer is further behind than its change log keeps");
-            track = Track::unread(track.range, Some(era), true);
+            walk.track = Track::unread(walk.track.range, Some(era), true);
+            // A row vouches for its history in a later era too. Only the layout of version 7 has room for one in each track.
+            if has_heirs && walk.track.range.first <= shard.last {
+                walk.leap_to(end, shard.last);
+                walk.track.position = Some(end);
+            }
         }
         Stop::HandedOver => {}
-        Stop::AtTheEnd | Stop::Full => (track.position, track.era) = (Some(position), Some(era)),
+        Stop::AtTheEnd | Stop::Full => {
+            (walk.track.position, walk.track.era) = (Some(walk.position), Some(era))
+        }
     }
+    let Walk { mut track, upper, mut haul, .. } = walk;
     // The asker bounds how many of its tracks are in the middle of a space, so it must expect that of this one.
     if stop == Stop::AtTheEnd
         && !ask.track.stretches.is_empty()
-        && let Some(Halt::Closed(space)) = state::read(view, &mut track.stretches, &mut haul)?
+        && let Some(obstacle) = state::read(view, &mut track.stretches, &mut haul)?
         && haul.records.is_empty()
         && upper.is_empty()
     {
-        return Err(Problem::Refused(being_restored(&space)));
+        return Err(obstacle);
     }
     let is_current = stop == Stop::AtTheEnd && track.stretches.is_empty();
     let tracks = [(track, is_current)].into_iter().chain(upper.into_iter().map(|it| (it, false))).collect();
     Ok(Stride::Taken { records: haul.records.into(), weight: haul.weight, tracks })
 }
 
-fn astray() -> Stride {
-    mark!("a cursor is of another history than its change log");
-    Stride::Astray
-}
-
 impl Walk<'_> {
+    /// For a track that has no position. What lies beyond the shard stays without one.
+    fn leap_to(&mut self, end: Position, last_hash: SpaceHash) -> Stop {
+        if self.track.range.is_divided_at(last_hash.wrapping_add(1)) {
+            self.upper.push(self.track.split_off(last_hash + 1));
+        }
+        self.position = end;
+        Stop::AtTheEnd
+    }
+
+    /// Whether the log has the track's history, if it gives this author for the position's row. Before its first row, it
+    /// names the last of the log that it has split off from, if it knows that.
+    fn has_same_history(&self, author: Leadership) -> bool {
+        let is_named = author == self.position.author;
+        if self.position.row > 0 {
+            is_named
+        } else {
+            self.is_same_era || is_named && author != Leadership::NONE
+        }
+    }
+
     fn follow(&mut self, head: &Head, last_hash: SpaceHash) -> Result<Stop> {
         while self.position.row < head.last_row {
             let (log, before) = (self.position.log, self.position.row);
@@ -145,19 +187,26 @@ impl Walk<'_> {
                 None => {}
             }
         }
-        if self.position.author != head.author {
+        if !self.has_same_history(head.author) {
             return Ok(Stop::Astray);
         }
+        self.position.author = head.author;
         Ok(self.narrow_to(last_hash).err().unwrap_or(Stop::AtTheEnd))
     }
 
     fn take_row(&mut self, row: &[u8]) -> std::result::Result<(), Stop> {
         let (Preamble { previous_author, author, last_hash }, records) =
             decode_start(row).ok_or(Stop::Gap)?;
-        if previous_author != self.position.author {
+        if !self.has_same_history(previous_author) {
             return Err(Stop::Astray);
         }
-        if self.haul.is_full() {
+        self.position.author = previous_author;
+        let covered =
+            Record::all_in(records).flatten().filter(|it| covers(self.haul.prefix, it.subject.space));
+        let Haul { weight, most_weight, .. } = self.haul;
+        if self.haul.is_full()
+            || weight > 0 && weight + covered.map(|it| it.weight).sum::<usize>() > most_weight
+        {
             return Err(Stop::Full);
         }
         self.narrow_to(last_hash)?;
@@ -173,7 +222,8 @@ impl Walk<'_> {
             return Ok(());
         }
         mark!("a cursor follows a split");
-        let start = (Some(Position { log: last + 1, row: 0, author: Leadership::NONE }), Some(self.era));
+        let author = if self.has_heirs { self.position.heir() } else { Leadership::NONE };
+        let start = (Some(Position { log: last + 1, row: 0, author }), Some(self.era));
         if self.track.range.first > last {
             (self.track.position, self.track.era) = start;
             return Err(Stop::HandedOver);

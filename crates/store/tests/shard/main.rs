@@ -8,6 +8,7 @@ mod backups;
 mod bulk;
 mod carrying;
 mod change_log;
+mod change_pages;
 mod damage;
 mod deletion;
 mod documents;

@@ -4,18 +4,22 @@
 //! each log, and the cluster keeps nothing about it. A [`Reading`] takes a cursor one page further.
 //! These have nothing to do with [`crate::feed`], which a leader pushes to an executor. See `journal/change-feeds.md`.
 
+mod ask;
 mod cursor;
+mod ends;
 mod opening;
 mod reading;
 pub mod records;
 mod track;
+mod written;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::cursor::{Cursor, Portion, Start};
+pub use self::ask::{Ask, Conditions, Source, Stride};
+pub use self::cursor::{Cursor, Portion};
 pub use self::opening::Opening;
-pub use self::reading::{Page, Reading};
-pub use self::track::{Ask, Begun, Given, Position, Stretch, Stride, Track};
+pub use self::reading::{Page, Reading, Ticket};
+pub use self::track::{Begun, Given, MOST_STRETCHES, Position, Stretch, Track};
 use crate::settings::{Setting, Settings, Topic};
 use crate::{Millis, Text};
 

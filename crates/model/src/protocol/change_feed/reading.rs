@@ -1,32 +1,95 @@
 //! Taking a cursor one page further: which shards to ask, and what their answers make of it.
+//!
+//! All shards are asked at once where their logs [end](super::ends). Strides are then fetched for the tracks that fall
+//! short of that, as far as the page has room. A page may be finished at any moment.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
-use super::{Ask, Cursor, Stride, Track};
-use crate::{ApiError, SpaceHash, Text};
+use super::cursor::Pace;
+use super::ends::{End, Ends};
+use super::{Ask, Cursor, Portion, Source, Stride, Track};
+use crate::storage::HashRange;
+use crate::{ApiError, ErrorCode, Millis, SpaceHash};
 
-/// All strides that fill a page are asked for together.
-const ASKED_AT_ONCE: usize = 16;
-/// The state of so many shards is read at a time, since a cursor names a document for each.
+/// The state of so many shards is read at a time, since a cursor names a hash or a document for each.
 const STATES_AT_ONCE: usize = 4;
 /// A heavier stride would keep a reader, and a link, from others for too long.
 const FEWEST_STRIDES_PER_PAGE: usize = 4;
+const MOST_STRIDES_PER_PAGE: usize = 512;
+/// The same before version 7, when each stride may pass its weight by a large commit.
+const MOST_UNBOUNDED_STRIDES: usize = 16;
+/// A consumer that is behind fetches so many strides without waiting to hear where their logs end.
+const GUESSES: usize = 16;
+/// So many pauses after the last shard has told its end, a page fetches nothing more.
+const MOST_PAUSES: u32 = 3;
+
+/// Tells an answer's ask.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ticket(Purpose);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Purpose {
+    End(HashRange),
+    EndAgain,
+    /// The first hash of its track, and how often that has been fetched.
+    Fetch(SpaceHash, u32),
+}
+
+/// A track, and what this page knows of it.
+struct Slot {
+    track: Track,
+    fetches: u32,
+    /// Only a fetch vouches for a position that is beyond the known end.
+    is_fresh: bool,
+    /// It has had all that was committed before the page began.
+    is_current: bool,
+    /// A hasty ask has not got it to the end.
+    must_confirm: bool,
+    has_failed: bool,
+    /// What one of its strides has been found to weigh, at least.
+    needs: usize,
+    /// That was too much for its last fetch.
+    was_too_heavy: bool,
+}
+
+impl Slot {
+    fn new(track: Track) -> Self {
+        let (fetches, is_fresh, is_current, must_confirm, has_failed, needs, was_too_heavy) =
+            Default::default();
+        Self { track, fetches, is_fresh, is_current, must_confirm, has_failed, needs, was_too_heavy }
+    }
+
+    fn may_hasten(&self) -> bool {
+        self.track.position.is_some() && self.track.stretches.is_empty() && !self.must_confirm
+    }
+}
+
+struct Fetch {
+    room: usize,
+    is_hasty: bool,
+    /// Its log's end was not known.
+    is_guess: bool,
+}
 
 pub struct Reading {
-    /// Without its tracks.
-    cursor: Cursor,
-    prefix: Text,
+    source: Source,
+    origin: u64,
+    portion: Portion,
     full_weight: usize,
-    due: VecDeque<Track>,
-    asked: Vec<Ask>,
-    /// A consumer that is behind need not wait for leaders to confirm that they lead, until no shard seems to have more.
-    is_hasty: bool,
-    /// Those that seem to lack nothing.
-    unconfirmed: Vec<Track>,
-    /// Those that lack nothing, and those whose shard has failed.
-    done: Vec<Track>,
+    ends: Ends,
+    /// By their first hashes, as are the fetches. A reading from `now` has none.
+    slots: BTreeMap<SpaceHash, Slot>,
+    fetches: BTreeMap<SpaceHash, Fetch>,
+    /// The first hash of the track whose turn it is.
+    turn: SpaceHash,
+    /// The [ranks](Self::rank) of the slots that are to be fetched.
+    due: BTreeSet<(u32, SpaceHash)>,
+    /// Since every shard has answered or failed.
+    pauses: u32,
+    /// For the stride whose turn it is.
+    lacks_room: bool,
     records: Vec<Bytes>,
     weight: usize,
     error: Option<ApiError>,
@@ -46,21 +109,49 @@ pub enum Page {
 }
 
 impl Reading {
-    /// The page passes `full_weight` only by the rows with which its strides end.
-    pub fn new(mut cursor: Cursor, prefix: Text, full_weight: usize) -> Self {
-        let mut due = VecDeque::from(std::mem::take(&mut cursor.tracks));
-        due.rotate_left(cursor.turn);
-        let is_hasty = !cursor.is_current;
-        let (asked, unconfirmed, done, records, weight, error, is_astray) = Default::default();
-        Self {
-            cursor,
-            prefix,
+    /// How often [`Self::on_pause`] is to be called.
+    pub const PAUSE: Millis = 500;
+
+    /// Shards are thought to have the ranges `shards`. From version 7, only a page of one stride passes `full_weight`.
+    pub fn new(source: Source, cursor: &Cursor, shards: &[HashRange], full_weight: usize) -> Self {
+        let Cursor { origin, portion, pace, ref tracks, turn } = *cursor;
+        let firsts = shards.iter().copied().chain(tracks.iter().map(|it| it.range)).map(|it| it.first);
+        let mut reading = Self {
             full_weight,
+            slots: tracks.iter().map(|it| (it.range.first, Slot::new(it.clone()))).collect(),
+            turn: tracks[turn].range.first,
+            ends: Ends::new(portion.range(), firsts),
+            ..Self::from_now(source, origin, portion, &[])
+        };
+        if let Pace::Behind { needs } = pace {
+            let slot = reading.slot(reading.turn);
+            // A client may have made it up.
+            (slot.needs, slot.was_too_heavy) = (needs.min(u32::MAX as usize), needs > 0);
+            let in_turn = tracks[turn..].iter().chain(&tracks[..turn]).map(|it| it.range.first);
+            let guesses =
+                in_turn.filter(|it| reading.slots[it].may_hasten() || reading.slots[it].was_too_heavy);
+            reading.due = guesses.take(GUESSES).map(|it| reading.rank(it)).collect();
+        }
+        reading
+    }
+
+    /// Its page is empty, and has a cursor at the end of every log. Otherwise it fails.
+    pub fn from_now(source: Source, origin: u64, portion: Portion, shards: &[HashRange]) -> Self {
+        let ends = Ends::new(portion.range(), shards.iter().map(|it| it.first));
+        let (slots, fetches, turn, due, pauses, lacks_room) = Default::default();
+        let (records, weight, error, is_astray) = Default::default();
+        Self {
+            source,
+            origin,
+            portion,
+            full_weight: 1,
+            ends,
+            slots,
+            fetches,
+            turn,
             due,
-            asked,
-            is_hasty,
-            unconfirmed,
-            done,
+            pauses,
+            lacks_room,
             records,
             weight,
             error,
@@ -68,160 +159,227 @@ impl Reading {
         }
     }
 
-    /// To be sent to the leader of its track's hash. Each needs an answer before the page can be finished.
-    pub fn next_ask(&mut self) -> Option<Ask> {
-        let taken = self.weight + self.asked.iter().map(|it| it.weight).sum::<usize>();
-        let (full, places) = (self.full_weight, ASKED_AT_ONCE - self.asked.len());
-        let room = full.saturating_sub(taken);
-        // The rest of a page that is half full is not worth another wait.
-        if self.is_astray || 2 * self.weight >= full || places == 0 || room < full / ASKED_AT_ONCE {
-            return None;
-        }
-        let begun = self.due.iter().chain(&self.done).filter(|it| it.has_begun_a_space()).count();
-        let reading_state = begun + self.asked.iter().filter(|it| !it.track.stretches.is_empty()).count();
-        let may_go =
-            |it: &Track| it.stretches.is_empty() || it.has_begun_a_space() || reading_state < STATES_AT_ONCE;
-        let track = self.due.remove(self.due.iter().position(may_go)?)?;
-        let sharing =
-            if track.stretches.is_empty() { places } else { STATES_AT_ONCE }.min(1 + self.due.len());
-        let weight = (room / sharing).clamp(full / ASKED_AT_ONCE, full / FEWEST_STRIDES_PER_PAGE);
-        let is_hasty = self.is_hasty && track.position.is_some() && track.stretches.is_empty();
-        self.asked.push(Ask { prefix: self.prefix.clone(), track, weight, is_hasty });
-        self.asked.last().cloned()
+    /// What the page has, and has set aside for the fetches under way.
+    pub fn taken_weight(&self) -> usize {
+        self.weight + self.fetches.values().map(|it| it.room).sum::<usize>()
     }
 
-    /// For the ask whose track's range begins at `first`.
-    pub fn on_answer(&mut self, first: SpaceHash, answer: Result<Stride, ApiError>) {
-        let at = self.asked.iter().position(|it| it.track.range.first == first).expect("it was asked");
-        let Ask { track, is_hasty, .. } = self.asked.remove(at);
+    /// To be sent to the leader of its track's hash. A fetch asks for at most `spare`, unless one commit weighs more.
+    pub fn next_ask(&mut self, spare: usize) -> Option<(Ticket, Ask)> {
+        let (purpose, first) = match self.ends.next_due() {
+            Some(range) => (Purpose::End(range), range.first),
+            None if let Some(log) = self.ends.next_due_again() => (Purpose::EndAgain, log),
+            None => return self.next_fetch(spare),
+        };
+        Some((Ticket(purpose), self.source.ask(End::question(first), 1, 1, false)))
+    }
+
+    fn next_fetch(&mut self, spare: usize) -> Option<(Ticket, Ask)> {
+        if self.is_astray || self.is_half_full() || self.pauses >= MOST_PAUSES {
+            return None;
+        }
+        self.lacks_room = false;
+        let first = self.next_in_turn()?;
+        let (full, slot, is_guess) = (self.full_weight, &self.slots[&first], self.ends.at(first).is_none());
+        let room = full.saturating_sub(self.taken_weight());
+        let sharing = match slot.track.stretches.is_empty() {
+            true if is_guess => self.due.len(),
+            true => self.due.len() + self.ends.missing(),
+            false => STATES_AT_ONCE.min(self.due.len() + self.ends.missing()),
+        };
+        let most = if self.source.has_conditions() { MOST_STRIDES_PER_PAGE } else { MOST_UNBOUNDED_STRIDES };
+        let share = room.saturating_sub(slot.needs) / sharing;
+        let weight = share.clamp(full / most, full / FEWEST_STRIDES_PER_PAGE).min(spare).max(1);
+        let fetch = Fetch { room: weight + slot.needs, is_hasty: slot.may_hasten(), is_guess };
+        // No other passes it, or it might never find room.
+        self.lacks_room = fetch.room > room && room < full;
+        if self.lacks_room {
+            return None;
+        }
+        let ask = self.source.ask(slot.track.clone(), weight, fetch.room, fetch.is_hasty);
+        self.due.remove(&self.rank(first));
+        self.fetches.insert(first, fetch);
+        let slot = self.slot(first);
+        (slot.fetches, slot.was_too_heavy) = (slot.fetches + 1, false);
+        Some((Ticket(Purpose::Fetch(first, slot.fetches)), ask))
+    }
+
+    fn next_in_turn(&self) -> Option<SpaceHash> {
+        let reads_state = |(first, slot): &(&SpaceHash, &Slot)| match self.fetches.contains_key(first) {
+            true => !slot.track.stretches.is_empty(),
+            // One whose shard has failed holds up no other.
+            false => {
+                let is_reachable = self.ends.missing() > 0 || self.ends.at(**first).is_some();
+                slot.track.is_amid_its_state() && is_reachable && !slot.has_failed
+            }
+        };
+        let may_begin =
+            std::cell::LazyCell::new(|| self.slots.iter().filter(reads_state).count() < STATES_AT_ONCE);
+        self.due.iter().map(|(_, rank)| rank.wrapping_add(self.turn)).find(|first| {
+            let track = &self.slots[first].track;
+            track.stretches.is_empty() || track.is_amid_its_state() || *may_begin
+        })
+    }
+
+    /// Each has its first stride before any has its second, and they go round from the one whose turn it is.
+    fn rank(&self, first: SpaceHash) -> (u32, SpaceHash) {
+        let slot = &self.slots[&first];
+        (if slot.was_too_heavy { 0 } else { 1 + slot.fetches }, first.wrapping_sub(self.turn))
+    }
+
+    fn slot(&mut self, first: SpaceHash) -> &mut Slot {
+        self.slots.get_mut(&first).expect("a track keeps its first hash")
+    }
+
+    /// The rest of such a page is not worth another wait.
+    fn is_half_full(&self) -> bool {
+        2 * self.weight >= self.full_weight
+    }
+
+    fn is_full(&self) -> bool {
+        self.is_half_full() || self.lacks_room
+    }
+
+    pub fn on_answer(&mut self, Ticket(purpose): Ticket, answer: Result<Stride, ApiError>) {
+        self.is_astray |= matches!(answer, Ok(Stride::Astray));
+        let end = answer.as_ref().ok().and_then(End::in_answer);
+        match purpose {
+            Purpose::Fetch(first, number) if self.slots[&first].fetches == number => {
+                self.fetches.remove(&first).into_iter().for_each(|it| self.on_stride(first, &it, &answer));
+            }
+            Purpose::Fetch(..) => {}
+            Purpose::End(asked) => {
+                self.ends.on_answer(asked, end);
+                self.error = self.error.take().or(answer.err());
+                end.into_iter().for_each(|end| self.on_end(end));
+            }
+            Purpose::EndAgain => end.into_iter().for_each(|end| self.on_end(end)),
+        }
+    }
+
+    fn on_end(&mut self, end: End) {
+        self.ends.learn(end);
+        self.divide_unread_at(end.position.log);
+        let firsts = self.slots.range(end.position.log..=end.last).map(|(&first, _)| first);
+        Vec::from_iter(firsts).into_iter().for_each(|first| self.review(first));
+    }
+
+    /// So that the state of several shards can be read at once.
+    fn divide_unread_at(&mut self, hash: SpaceHash) {
+        if let Some((first, Slot { track, .. })) = self.slots.range_mut(..hash).next_back()
+            && track.position.is_none()
+            && track.range.contains(hash)
+            && !self.fetches.contains_key(first)
+        {
+            let upper = track.split_off(hash);
+            self.slots.insert(hash, Slot::new(upper));
+            self.review(hash);
+        }
+    }
+
+    /// Holds a slot against the end of its log, if that is known.
+    fn review(&mut self, first: SpaceHash) {
+        let Some(end) = self.ends.at(first).filter(|_| !self.fetches.contains_key(&first)) else { return };
+        let (rank, slot) = (self.rank(first), self.slot(first));
+        if end.is_reached_by(&slot.track, slot.is_fresh) {
+            (slot.is_current, slot.track.era) = (true, Some(end.era));
+            self.due.remove(&rank);
+        } else if !slot.has_failed {
+            self.due.insert(rank);
+            end.last.checked_add(1).into_iter().for_each(|next| self.divide_unread_at(next));
+        }
+    }
+
+    fn on_stride(&mut self, first: SpaceHash, fetch: &Fetch, answer: &Result<Stride, ApiError>) {
         match answer {
-            // Each stride may end with a large commit.
-            Ok(Stride::Taken { .. }) if self.weight >= 2 * self.full_weight => self.due.push_front(track),
+            // Only before version 7 can others have taken its room.
+            Ok(Stride::Taken { .. }) if self.weight >= self.full_weight => {}
             Ok(Stride::Taken { records, weight, tracks }) => {
-                self.records.extend((!records.is_empty()).then_some(records));
+                self.records.extend((!records.is_empty()).then(|| records.clone()));
                 self.weight += weight;
-                for (track, is_current) in tracks {
-                    match is_current {
-                        true if is_hasty => self.unconfirmed.push(track),
-                        true => self.done.push(track),
-                        false => self.due.push_back(track),
+                for (track, is_at_the_end) in tracks {
+                    let first = track.range.first;
+                    let slot = self.slots.entry(first).or_insert_with(|| Slot::new(track.clone()));
+                    (slot.track, slot.is_fresh) = (track.clone(), true);
+                    slot.is_current &= track.stretches.is_empty();
+                    slot.must_confirm |= *is_at_the_end && fetch.is_hasty && !fetch.is_guess;
+                    match *is_at_the_end && !fetch.is_hasty {
+                        true => slot.is_current = true,
+                        false => self.review(first),
                     }
                 }
+                return;
             }
-            Ok(Stride::Astray) => self.is_astray = true,
-            Ok(Stride::Unsure) => {
-                self.is_hasty = false;
-                self.due.push_front(track);
+            Ok(Stride::TooHeavy(weight)) => {
+                let slot = self.slot(first);
+                (slot.needs, slot.was_too_heavy) = (*weight, true);
             }
-            Err(error) => {
-                self.error = Some(error);
-                self.done.push(track);
-            }
+            Ok(Stride::Unsure | Stride::Astray) => self.slot(first).must_confirm = true,
+            Err(error) => (self.slot(first).has_failed, self.error) = (true, Some(error.clone())),
         }
-        // With an error, the page cannot bring the consumer up to date.
-        if self.due.is_empty() && self.asked.is_empty() && self.error.is_none() {
-            self.is_hasty = false;
-            self.due.extend(self.unconfirmed.drain(..));
+        self.review(first);
+    }
+
+    /// While some shards are silent, the others are asked again, and get the room that was kept for a guess.
+    pub fn on_pause(&mut self) {
+        if self.ends.missing() == 0 {
+            self.pauses += 1;
+        } else if !self.slots.is_empty() && !self.ends.is_empty() {
+            self.ends.ask_again();
+            self.fetches.retain(|&first, fetch| !fetch.is_guess || self.ends.at(first).is_some());
         }
+    }
+
+    /// Once there is no next ask: whether further answers are not worth waiting for.
+    pub fn is_done(&self) -> bool {
+        let has_enough = self.ends.missing() == 0 || self.is_full() && !self.ends.is_empty();
+        self.is_astray || has_enough && self.fetches.is_empty()
     }
 
     /// A shard that fails holds up no other. Its error is told once the others have nothing more.
-    pub fn finish(self) -> Result<Page, ApiError> {
-        assert!(self.asked.is_empty(), "every ask has had its answer");
+    pub fn finish(mut self) -> Result<Page, ApiError> {
         if self.is_astray {
             return Ok(Page::Astray);
         }
-        let (is_current, first) = (
-            self.due.is_empty() && self.unconfirmed.is_empty() && self.error.is_none(),
-            self.due.front().map(|it| it.range),
-        );
-        let mut tracks = Vec::from_iter(self.done.into_iter().chain(self.unconfirmed).chain(self.due));
-        tracks.sort_by_key(|it| it.range.first);
-        if let Some(error) = self.error.filter(|_| self.records.is_empty() && first.is_none()) {
-            return Err(error);
-        }
-        let turn = tracks.iter().position(|it| Some(it.range) == first).unwrap_or(0);
-        let next = Cursor { is_current, tracks, turn, ..self.cursor };
+        let error = self.error.take();
+        let next = match self.slots.is_empty() {
+            true => self.ends.tracks(self.portion.range()).map(|it| self.cursor(Pace::Current, it, 0)),
+            false => Some(self.next_cursor()).filter(|next| {
+                let is_stuck = error.is_some() && self.records.is_empty() && self.due.is_empty();
+                // Only a leader that has confirmed that it leads can tell that the change feed still exists.
+                !self.ends.is_empty() && (next.is_current() || !is_stuck)
+            }),
+        };
+        let silence =
+            || ApiError::new(ErrorCode::Unavailable, "not every shard has told where its changes end");
+        let next = next.ok_or_else(|| error.unwrap_or_else(silence))?;
         Ok(Page::Records { records: self.records, weight: self.weight, next })
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use super::super::cursor::tests::with_tracks;
-    use super::*;
-
-    const FULL: usize = 1 << 20;
-
-    /// Answers all asks in rounds. `lacking` has the weight that each shard has yet to give. Returns the weight of each round.
-    fn read_page(cursor: &mut Cursor, lacking: &mut [usize]) -> Vec<usize> {
-        let firsts = Vec::from_iter(cursor.tracks.iter().map(|it| it.range.first));
-        let (mut reading, mut rounds) = (Reading::new(cursor.clone(), Text::default(), FULL), Vec::new());
-        while let asks @ [_, ..] = &Vec::from_iter(std::iter::from_fn(|| reading.next_ask()))[..] {
-            let answer = |Ask { track, weight, .. }: &Ask| {
-                let left = &mut lacking[firsts.binary_search(&track.range.first).unwrap()];
-                let weight = *weight.min(left);
-                *left -= weight;
-                let tracks = vec![(track.clone(), *left == 0)];
-                reading.on_answer(
-                    track.range.first,
-                    Ok(Stride::Taken { records: Bytes::new(), weight, tracks }),
-                );
-                weight
-            };
-            rounds.push(asks.iter().map(answer).sum());
-        }
-        let Ok(Page::Records { weight, next, .. }) = reading.finish() else { panic!("no shard has failed") };
-        assert_eq!(weight, rounds.iter().sum::<usize>(), "nothing is read in vain");
-        *cursor = next;
-        rounds
-    }
-
-    #[test]
-    fn a_consumer_that_is_behind_gets_each_page_in_one_round_and_from_all_shards_in_turn() {
-        let (mut cursor, mut lacking) = (with_tracks(72), [FULL; 72]);
-        for _ in 0..9 {
-            assert_eq!(read_page(&mut cursor, &mut lacking), [FULL]);
-        }
-        assert_eq!(lacking, [FULL - FULL / 8; 72]);
-    }
-
-    #[test]
-    fn a_shard_that_alone_is_behind_gets_the_room_of_the_others() {
-        let (mut cursor, mut lacking) = (with_tracks(16), [0; 16]);
-        lacking[15] = FULL / 2;
-        assert_eq!(read_page(&mut cursor, &mut lacking), [FULL / 16, FULL / 4, 3 * FULL / 16]);
-        assert!(!cursor.is_current);
-        assert_eq!(read_page(&mut cursor, &mut lacking), [0, 0]);
-        assert!(cursor.is_current);
-    }
-
-    #[test]
-    fn only_confirmed_answers_bring_a_consumer_up_to_date_and_a_failed_shard_is_told() {
-        let at_end = |ask: &Ask| {
-            Ok(Stride::Taken { records: Bytes::new(), weight: 0, tracks: vec![(ask.track.clone(), true)] })
-        };
-        let read = |of_first: &dyn Fn(&Ask) -> Result<Stride, ApiError>| {
-            let (mut reading, mut haste) = (Reading::new(with_tracks(2), Text::default(), FULL), Vec::new());
-            while let Some(ask) = reading.next_ask() {
-                haste.push(ask.is_hasty);
-                let first = ask.track.range.first;
-                reading.on_answer(first, if first == 0 { of_first(&ask) } else { at_end(&ask) });
+    fn next_cursor(&self) -> Cursor {
+        let lacking = self.slots.iter().filter(|(_, it)| !it.is_current && !it.has_failed);
+        let turn = lacking.map(|(&first, _)| first).min_by_key(|&it| self.rank(it));
+        let pace = match turn {
+            _ if self.slots.values().all(|it| it.is_current) => Pace::Current,
+            Some(first) if self.is_full() || self.slots[&first].was_too_heavy => {
+                Pace::Behind { needs: self.slots[&first].needs }
             }
-            (
-                haste,
-                reading
-                    .finish()
-                    .ok()
-                    .map(|page| matches!(page, Page::Records { next, .. } if next.is_current)),
-            )
+            _ => Pace::Unknown,
         };
-        assert_eq!(read(&at_end), (vec![true, true, false, false], Some(true)));
-        let behind = |ask: &Ask| if ask.is_hasty { Ok(Stride::Unsure) } else { at_end(ask) };
-        assert_eq!(read(&behind), (vec![true, false, false], Some(true)));
-        assert_eq!(
-            read(&|_| Err(ApiError::new(crate::ErrorCode::Unavailable, "down"))),
-            (vec![true, true], None)
-        );
+        let mut tracks = Vec::from_iter(self.slots.values().map(|it| it.track.clone()));
+        tracks.dedup_by(|upper, lower| {
+            let unread =
+                |it: &Track| it.lacks_all().filter(|_| it.position.is_none()).map(|resets| (it.era, resets));
+            let both =
+                unread(lower).filter(|&it| unread(upper) == Some(it) && turn != Some(upper.range.first));
+            let range = HashRange { last: upper.range.last, ..lower.range };
+            both.map(|(era, resets)| *lower = Track::unread(range, era, resets)).is_some()
+        });
+        let turn = tracks.iter().position(|it| Some(it.range.first) == turn).unwrap_or(0);
+        self.cursor(pace, tracks, turn)
+    }
+
+    fn cursor(&self, pace: Pace, tracks: Vec<Track>, turn: usize) -> Cursor {
+        Cursor { origin: self.origin, portion: self.portion, pace, tracks, turn }
     }
 }

@@ -84,13 +84,17 @@ impl<'a> Writer<'a> {
         Self { start: out.len(), out, weight: DOC_WEIGHT, name_bytes: subject.space.len() }
     }
 
-    pub fn add(&mut self, Doc { id, user, size, bytes }: Doc<'_>) {
+    pub fn add(&mut self, doc @ Doc { id, user, size, bytes }: Doc<'_>) {
         let user = user.unwrap_or_default();
         put_bytes(self.out, id.as_bytes());
         put_bytes(self.out, user.as_bytes());
         put_number(self.out, size);
         put_bytes(self.out, bytes);
-        self.weight += DOC_WEIGHT + self.name_bytes + id.len() + user.len() + size;
+        self.weight = self.weight_with(doc);
+    }
+
+    pub fn weight_with(&self, doc: Doc<'_>) -> usize {
+        self.weight + DOC_WEIGHT + self.name_bytes + doc.id.len() + doc.user.map_or(0, str::len) + doc.size
     }
 
     pub fn weight(&self) -> usize {

@@ -3,20 +3,19 @@
 //! It has been **given** each document outside the track's stretches, as that was at the track's position. State is read
 //! only from a snapshot in which the log ends at that position, so no snapshot has to outlast a call.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::era::Era;
 use crate::storage::HashRange;
-use crate::{DocId, Leadership, Name, SpaceHash, Text};
+use crate::{DocId, Leadership, Name, SpaceHash};
 
 /// More are joined, and the spaces between them are then given again.
-const MOST_STRETCHES: usize = 8;
+pub const MOST_STRETCHES: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Track {
     pub range: HashRange,
-    /// `None` until it has been read, and once its log has dropped what it lacks. It then begins at the log's end.
+    /// With `None`, it begins at the log's end when it is next asked for. So in a cursor it is then [`Track::unread`].
     pub position: Option<Position>,
     /// That of the shard which last answered. Where no row can show that a history is the same, only this does.
     pub era: Option<Era>,
@@ -59,29 +58,11 @@ pub enum Given<'a> {
     Nothing,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ask {
-    pub prefix: Text,
-    pub track: Track,
-    /// The answer ends with the row or document that takes it past this weight.
-    pub weight: usize,
-    /// It is answered at once, without the leader having confirmed that it leads. So the answer has only rows of the log,
-    /// which are committed, and a track that seems to lack nothing may yet do.
-    pub is_hasty: bool,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Stride {
-    Taken {
-        records: Bytes,
-        weight: usize,
-        /// What the track has become, each with whether it lacks nothing. After a split it is several.
-        tracks: Vec<(Track, bool)>,
-    },
-    /// The track is of a history that the shard does not have, so the consumer may hold spaces of which nobody knows.
-    Astray,
-    /// To a hasty ask whose track does not simply go on in this copy's log. The copy may be behind.
-    Unsure,
+impl Position {
+    /// Stands for the row before the first, in the log of a shard that splits off here.
+    pub fn heir(self) -> Leadership {
+        if self.row == 0 { self.author } else { Leadership::draw(&[self.author.bits(), self.row]) }
+    }
 }
 
 impl Track {
@@ -89,13 +70,23 @@ impl Track {
         Self { range, position: None, era, stretches: vec![Stretch { range, begun: None, resets }] }
     }
 
+    /// `Some` if all of its state is to be given, with whether that begins with resets.
+    pub(super) fn lacks_all(&self) -> Option<bool> {
+        match self.stretches[..] {
+            [Stretch { range, begun: None, resets }] if range == self.range => Some(resets),
+            _ => None,
+        }
+    }
+
     /// One of the shard that is to be asked.
     pub fn hash(&self) -> SpaceHash {
         self.position.map_or(self.range.first, |it| it.log)
     }
 
-    pub fn has_begun_a_space(&self) -> bool {
-        self.stretches.iter().any(|it| it.begun.is_some())
+    /// Whether the reading of its state has stopped halfway, which takes room in a cursor.
+    pub(super) fn is_amid_its_state(&self) -> bool {
+        let is_a_rest = |it: &Stretch| it.range.first > self.range.first && it.range.last == self.range.last;
+        self.stretches.iter().any(|it| it.begun.is_some() || is_a_rest(it))
     }
 
     pub fn given(&self, hash: SpaceHash, space: &str) -> Given<'_> {

@@ -20,6 +20,8 @@ pub(in crate::shard) struct Recorder {
     terms: Terms,
     /// Of the change feeds.
     prefixes: Vec<Text>,
+    /// The log has a row that follows all commits which were made under other prefixes, as far as this lane can tell.
+    has_mark: bool,
     /// Once it is needed.
     compressor: Option<Box<Compressor>>,
     /// It keeps its memory.
@@ -27,9 +29,23 @@ pub(in crate::shard) struct Recorder {
 }
 
 impl Recorder {
-    pub fn new(settings: &Settings) -> Self {
-        let prefixes = settings.all().map(|(_, it): (_, ChangeFeed)| it.prefix).collect();
-        Self { terms: Terms::of(settings), prefixes, ..Self::default() }
+    pub fn take_settings(&mut self, settings: &Settings) {
+        let prefixes = Vec::from_iter(settings.all().map(|(_, it): (_, ChangeFeed)| it.prefix));
+        let has_mark = self.has_mark && prefixes.iter().all(|it| self.prefixes.contains(it));
+        *self = Self { terms: Terms::of(settings), prefixes, has_mark, ..Self::default() };
+    }
+
+    pub fn lacks_a_mark(&self) -> bool {
+        !self.has_mark && !self.prefixes.is_empty()
+    }
+
+    /// Before a consumer reads any state. That has commits which no row tells of, and only the loss of a later row can show
+    /// that they have been rolled back. No change feed covers this record's space.
+    pub fn mark(&mut self, txn: &mut dyn Txn) {
+        let mut record = Vec::new();
+        Writer::new(&mut record, Subject { kind: Kind::Commit, space: ".", tenant: 0, seq: 0 }).finish();
+        txn.annex(&record);
+        self.has_mark = true;
     }
 
     pub fn covers(&self, space: &Name) -> bool {

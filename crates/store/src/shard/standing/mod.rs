@@ -12,7 +12,7 @@ use tidewell_model::{Millis, SpaceHash};
 pub use self::age::AgeClock;
 pub(super) use self::age::saved as saved_shard_row;
 pub(super) use self::beginnings::{Beginnings, saved as saved_beginnings};
-pub(super) use self::settings::saved as saved_settings;
+pub(crate) use self::settings::{saved as saved_settings, saved_revision};
 pub use self::version::CannotLead;
 
 #[derive(Debug)]

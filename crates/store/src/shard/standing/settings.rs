@@ -13,7 +13,7 @@ use tidewell_model::version::SIXTH;
 use super::beginnings;
 use crate::Context;
 use crate::context::Asker;
-use crate::format::{Row, decode, encode_at};
+use crate::format::{Row, decode, decode_start, encode_at};
 use crate::shard::Shard;
 
 impl Row for Settings {}
@@ -24,14 +24,28 @@ fn key(first: SpaceHash, lane: u16) -> Vec<u8> {
 }
 
 /// The latest of the lanes'.
-pub(in crate::shard) fn saved(view: &dyn View, first: SpaceHash) -> Result<Arc<Settings>, ReadError> {
-    let (start, end, mut latest) = (&key(first, 0), &key(first, u16::MAX), Some(Settings::default()));
+pub(crate) fn saved(view: &dyn View, first: SpaceHash) -> Result<Arc<Settings>, ReadError> {
+    latest(view, first, decode::<Settings>, |it| it.revision).map(Arc::new)
+}
+
+/// Its revision, which a row begins with.
+pub(crate) fn saved_revision(view: &dyn View, first: SpaceHash) -> Result<u64, ReadError> {
+    latest(view, first, |row| Some(decode_start(row)?.0), |&it| it)
+}
+
+fn latest<T: Default>(
+    view: &dyn View,
+    first: SpaceHash,
+    decode: impl Fn(&[u8]) -> Option<T>,
+    revision: impl Fn(&T) -> u64,
+) -> Result<T, ReadError> {
+    let (start, end, mut latest) = (&key(first, 0), &key(first, u16::MAX), Some(T::default()));
     view.scan(Scan { table: Table::Data, start, end: Some(end), reverse: false }, &mut |_, row| {
-        let both = latest.take().zip(decode::<Settings>(row));
-        latest = both.map(|(latest, row)| std::cmp::max_by_key(latest, row, |it| it.revision));
+        let both = latest.take().zip(decode(row));
+        latest = both.map(|(latest, row)| std::cmp::max_by_key(latest, row, &revision));
         true
     })?;
-    latest.map(Arc::new).ok_or_else(|| ReadError("the row with a shard's settings is malformed".into()))
+    latest.ok_or_else(|| ReadError("the row with a shard's settings is malformed".into()))
 }
 
 impl Shard {
@@ -51,7 +65,7 @@ impl Shard {
 
     /// Also as the shard opens. Each concern decodes its topic here.
     pub(in crate::shard) fn on_new_settings(&mut self) {
-        self.recorder = crate::shard::Recorder::new(&self.settings);
+        self.recorder.take_settings(&self.settings);
         self.note_rollouts(&self.settings.clone());
     }
 
@@ -64,6 +78,12 @@ impl Shard {
         settings: &Arc<Settings>,
     ) {
         self.take_settings(context, settings);
+        if self.recorder.lacks_a_mark() {
+            self.close_edits(context);
+            // An annex needs a write to go with.
+            self.save_settings(context, self.range.first);
+            self.recorder.mark(context.txn);
+        }
         let answer = match self.settings.revision >= settings.revision {
             true => Ok(Response::Settled(self.end_of_visit(asked))),
             false => Err(Refusal::Unsure),
