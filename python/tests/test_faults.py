@@ -1,3 +1,5 @@
+import base64
+import json
 import signal
 import socket
 import threading
@@ -64,6 +66,7 @@ def proxy(cluster):
             real = urllib3.request(
                 "POST", cluster.urls[0] + self.path, body=body, headers=dict(self.headers), timeout=60
             )
+            server.heads.append(self.headers)
             status, text = next(server.answers, (real.status, real.data))
             if status:
                 self.send_response(status)
@@ -75,9 +78,22 @@ def proxy(cluster):
 
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         server.url, server.answers = f"http://127.0.0.1:{server.server_port}", iter([])
+        server.heads = []
         threading.Thread(target=server.serve_forever).start()
         yield server
         server.shutdown()
+
+
+def test_a_call_that_renews_a_providers_token_names_the_claims_of_its_first(connect, proxy):
+    def part(**fields):
+        return base64.urlsafe_b64encode(json.dumps(fields).encode()).decode().rstrip("=")
+
+    claims = [part(iss="https://a.invalid", sub="ada", iat=second) for second in range(3)]
+    tokens = iter(f"{part(alg='RS256')}.{it}.c2ln" for it in claims)
+    expired = (401, b'{"error":{"code":"unauthorized","message":"the token has expired","retryable":true}}')
+    proxy.answers = iter([expired, expired, (200, b'{"id":"e","seq":1,"status":"done","result":7}')])
+    assert connect("shop", proxy.url, token=lambda: next(tokens)).call("p", "s") == 7
+    assert [it["tidewell-first-claims"] for it in proxy.heads] == [None, claims[0], claims[0]]
 
 
 def test_a_lost_answer_is_never_taken_for_a_refusal(cluster, connect, proxy):

@@ -5,7 +5,7 @@ import json
 import math
 import time
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 TokenSource = str | Callable[[], str | Awaitable[str]]
 
@@ -18,6 +18,9 @@ class Token:
     holder: object
     is_admin: bool
     renew_at: float
+    # Only a node can tell whose a provider's token is. So with a later one, it gets the first's claims.
+    is_providers: bool
+    first_claims: str | None = None
 
     @classmethod
     def of(cls, text: str) -> "Token":
@@ -34,7 +37,16 @@ class Token:
         holder = said.get("iss"), said.get("sub"), said.get("tidewell_tenant", 0)
         # A fresh token that looks expired means that this clock is wrong, so the nodes must say when.
         renew_at = time.time() + life * RENEW_AFTER_SHARE_OF_LIFE if life > 0 else math.inf
-        return cls(text, holder, algorithm == "HS256" and said.get("admin") is True, renew_at)
+        is_own = algorithm == "HS256"
+        return cls(text, holder, is_own and said.get("admin") is True, renew_at, not is_own)
+
+    def followed_by(self, later: "Token") -> "Token":
+        """A call never goes on with somebody else's token, since its key would then be a new one."""
+        if later.text == self.text or later.holder != self.holder:
+            return self
+        if not self.is_providers:
+            return later
+        return replace(later, first_claims=self.first_claims or self.text.split(".")[1])
 
     def __repr__(self) -> str:
         return "Token(hidden)"
@@ -45,15 +57,15 @@ class Tokens:
         self._source = source
         self._current = None if callable(source) else Token.of(source)
 
-    async def get(self, first: Token | None = None) -> Token:
-        """Never somebody else's than a call's `first`, since its key would then be a new one."""
+    async def get(self, former: Token | None = None) -> Token:
+        """`former` is the last one of the same call."""
         token = self._current
         if callable(self._source) and (token is None or time.time() >= token.renew_at):
             text = self._source()
             token = self._current = Token.of(await text if isinstance(text, Awaitable) else text)
         assert token
-        return first if first and first.holder != token.holder else token
+        return former.followed_by(token) if former else token
 
     def discard(self, token: Token) -> None:
-        if callable(self._source) and self._current is token:
+        if callable(self._source) and self._current and self._current.text == token.text:
             self._current = None

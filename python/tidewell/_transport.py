@@ -152,6 +152,8 @@ class Transport:
 
     def _build(self, url: str, request: Request, token: Token, patience: float) -> Attempt:
         headers = {"authorization": f"Bearer {token.text}", "content-type": "application/json"}
+        if token.first_claims is not None:
+            headers["tidewell-first-claims"] = token.first_claims
         if request.key is not None:
             headers["idempotency-key"] = request.key
         if request.tenant is not None:

@@ -10,6 +10,7 @@ import { Link, REQUESTS_AT_ONCE } from "./link.js";
 import { headersOf, newAborter } from "./platform.js";
 import { openSocket, type WebSocketClass } from "./socket.js";
 import { now, type Stop, within } from "./timing.js";
+import type { Caller } from "./tokens.js";
 import { Uploads } from "./uploads.js";
 
 export interface Request {
@@ -38,8 +39,8 @@ export interface Request {
 export interface Attempt {
   url: string;
   token: string;
-  /** For a later copy, by when the first token may have expired. */
-  currentToken(): Promise<string>;
+  /** Gives the token for a later copy, by when this one may have expired. */
+  caller: Caller;
   tenant: number | undefined;
   patienceMs: number;
   /** Only an answer over HTTP has one. */
@@ -79,7 +80,8 @@ export class Carrier {
     const target = path.startsWith("/") ? path : `/v1/spaces/${this.space}/${path}${query}`;
     const method = request.method ?? (body === undefined ? "GET" : "POST");
     const isSmall = (key !== undefined || waitMs !== undefined) && (body ?? "").length <= LONGEST_SHARED_BODY;
-    const link = isSmall && !attempt.needsDate && this.#linkFor(attempt);
+    const needsHttp = attempt.needsDate || attempt.caller.firstClaimsBeside(attempt.token) !== undefined;
+    const link = isSmall && !needsHttp && this.#linkFor(attempt);
     if (!link) return this.#fetch(method, target, request, attempt, stop);
     const more = (key ? `,"key":${JSON.stringify(key)}` : "") + (body ? `,"body":${body}` : "");
     const tenant = attempt.tenant === undefined ? "" : `,"tenant":${attempt.tenant}`;
@@ -133,9 +135,14 @@ export class Carrier {
     };
     let copies = 0;
     const exchange = async (stop: Stop, renew: () => void): Promise<Answer> => {
-      const token = copies++ === 0 ? attempt.token : await attempt.currentToken();
+      const token = copies++ === 0 ? attempt.token : (await attempt.caller.token()).text;
       stop.throwIfStopped();
-      const headers = headersOf({ authorization: `Bearer ${token}`, ...fields });
+      const first = attempt.caller.firstClaimsBeside(token);
+      const headers = headersOf({
+        authorization: `Bearer ${token}`,
+        ...(first && { "tidewell-first-claims": first }),
+        ...fields,
+      });
       const controller = newAborter();
       const { signal } = controller;
       stop.listener = (reason) => controller.abort(reason);

@@ -57,6 +57,7 @@ export class Tokens {
 /** For whom one call is made: the user and tenant of its first token. Under another's, its key would be a new one. */
 export class Caller {
   readonly #former: Token | undefined;
+  #first: Token | undefined;
   #own: Token | undefined;
 
   constructor(private readonly tokens: Tokens) {
@@ -68,8 +69,15 @@ export class Caller {
     const token = await this.tokens.get();
     const own = this.#own?.text ?? token.text;
     if (own !== token.text && holderOf(own) !== holderOf(token.text)) return { text: own, renewAt: Infinity };
+    this.#first ??= this.#own ?? token;
     this.#own = token;
     return token;
+  }
+
+  /** Only a node can tell whose a provider's token is. So with any later one, it gets the claims of the first. */
+  firstClaimsBeside(token: string): string | undefined {
+    const first = this.#first?.text ?? token;
+    return first === token || claimsOf(first).aud === undefined ? undefined : first.split(".")[1];
   }
 
   /** If no token has come in the call's time, a much later one does not show who made it. */

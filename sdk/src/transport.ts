@@ -213,7 +213,7 @@ export class Transport {
       const attempt = {
         url,
         token,
-        currentToken: async () => (await caller.token()).text,
+        caller,
         tenant,
         patienceMs,
         needsDate,

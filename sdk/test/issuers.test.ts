@@ -147,7 +147,12 @@ test("a provider's token gets the issuer's rights and no more, whatever it says"
   }
 
   await add({ user: "{email}", space: "t-{o.id}", claims: ["o.id", "https://a.example/roles"] });
-  const nested = { email: "ada@example.com", o: { id: "acme" }, "https://a.example/roles": ["a"] };
+  const nested = {
+    email: "ada@example.com",
+    email_verified: true,
+    o: { id: "acme" },
+    "https://a.example/roles": ["a"],
+  };
   const client = cluster.client("t-acme", { token: await provider.sign(nested) });
   const expected = {
     kind: "user",
@@ -310,6 +315,9 @@ test("issuers come back with a whole restore, and only later tokens open the spa
   await restored.command("restore", "--from", backup);
   const inNew = (token: string) => ask(token, "spaces/t-new/docs?prefix=inbox/ada/");
   assert.match(await ask(await provider.sign()), /^200/);
+  // Only the provider can tell from which of its times on a token is later.
+  assert.match(await inNew(await provider.sign({ org_id: "new" })), /^401.*restored/);
+  await provider.serve(...provider.keys);
   await eventually("a later token", async () =>
     (await inNew(await provider.sign({ org_id: "new" }))).startsWith("200"),
   );

@@ -51,8 +51,8 @@ pub trait Backend: Send + Sync + 'static {
         Box::pin(std::future::ready(None))
     }
 
-    /// The body of a small JSON document outside the cluster, or else why there is none.
-    fn fetch(&self, _url: hyper::Uri) -> BoxFuture<'_, Result<bytes::Bytes, String>> {
+    /// Asks for a small JSON document outside the cluster. An error says why there is none.
+    fn fetch(&self, _url: hyper::Uri) -> BoxFuture<'_, Result<Fetched, String>> {
         Box::pin(std::future::ready(Err("this node makes no requests".into())))
     }
 
@@ -73,6 +73,14 @@ pub trait Backend: Send + Sync + 'static {
 
     /// May block: it is called through [`Backend::run_blocking`].
     fn compile(&self, source: &str) -> Result<Code, CompileError>;
+}
+
+#[derive(Clone, Debug)]
+pub enum Fetched {
+    /// `date` is its server's time, in seconds since 1970.
+    Document { body: bytes::Bytes, date: Option<u64> },
+    /// To this URL.
+    Moved(String),
 }
 
 #[derive(Clone, Debug)]

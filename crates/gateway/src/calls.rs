@@ -18,6 +18,7 @@ use tidewell_model::request::{Docs, Refusal, Request, Response, Selection};
 use tidewell_model::routing::Route;
 use tidewell_model::storage::HashRange;
 use tidewell_model::time::TICK;
+use tidewell_model::version::SEVENTH;
 use tidewell_model::{
     ApiError, BootId, ErrorCode, Message, Millis, Name, NodeId, Seq, SpaceHash, Tenant, Text,
 };
@@ -188,10 +189,15 @@ impl Calls {
 
     fn start(
         &self,
-        call: Call,
+        mut call: Call,
         deadline: Millis,
         turn: Option<OwnedSemaphorePermit>,
     ) -> impl Future<Output = Result<Response, ApiError>> + use<> {
+        if let Call::Issued(_, _, issued @ Issued::Vouched { .. }) = &mut call
+            && self.backend.version() < SEVENTH
+        {
+            *issued = issued.without_revision();
+        }
         let (answer, answered) = oneshot::channel();
         let lane = self.own_lane();
         if self
@@ -219,9 +225,20 @@ impl Calls {
             if let Err(Refusal::Elsewhere(Some(route))) = result {
                 self.learn(&route);
             }
-        } else if let Some(lane) = self.lanes.get(usize::from(id.lane.wrapping_sub(FIRST_LANE))) {
+        } else if let Some(lane) = self.lane_of(id) {
             self.drive(lane, |caller, now| caller.on_reply(now, id, result));
         }
+    }
+
+    /// Changes in whose name a call's further attempts are made.
+    pub fn reissue(&self, id: CallId, renew: impl FnOnce(Issued) -> Issued) {
+        if let Some(lane) = self.lane_of(id) {
+            lane.caller.lock().reissue(id, renew);
+        }
+    }
+
+    fn lane_of(&self, id: CallId) -> Option<&Lane> {
+        self.lanes.get(usize::from(id.lane.wrapping_sub(FIRST_LANE)))
     }
 
     /// Stretches that cover all hashes, each of which was one shard when this node last heard.

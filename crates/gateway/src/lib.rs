@@ -50,7 +50,7 @@ use crate::departure::{Departure, Phase};
 pub use crate::api::bulk::{parse_code, parse_event};
 pub use auth::issuers::{Issuer, canonical as canonical_issuer};
 pub use auth::{Claims, Rights, TokenKey};
-pub use backend::{Backend, CompileError, Survey};
+pub use backend::{Backend, CompileError, Fetched, Survey};
 pub use calls::PATIENCE;
 pub use http::{AllowedOrigin, Pairs, present};
 pub use latencies::Latencies;
@@ -120,7 +120,7 @@ impl Gateway {
         let _writers = live::Writers::start(live::keep_up(self.clone()));
         tokio::join!(
             self.calls.keep_time(),
-            auth::issuers::keep_up(&self),
+            self.follow_issuers(),
             server::accept(self.clone(), listener, max_connections, tls)
         );
     }
@@ -130,6 +130,11 @@ impl Gateway {
         let conversations =
             streams.for_each_concurrent(None, |stream| server::converse(&self, stream).map(drop));
         join3(self.calls.keep_time(), live::keep_up(self.clone()), conversations).await;
+    }
+
+    /// Keeps identity providers' terms and keys fresh. Only [`Gateway::serve`] does that by itself. Never ends.
+    pub async fn follow_issuers(&self) {
+        auth::issuers::keep_up(self).await;
     }
 
     /// Makes `/readyz` answer 503 from now on.
@@ -161,6 +166,11 @@ impl Gateway {
         match result {
             Ok(answer @ (Response::Channel(_) | Response::Ordered { .. })) => {
                 self.watches.tell(live::News::Tally(id, answer.into()))
+            }
+            Err(Refusal::NewerIssuers(ref newer)) => {
+                self.tokens.issuers.learn(newer);
+                self.calls.reissue(id, |issued| self.tokens.issuers.renewed(issued));
+                self.calls.on_reply(id, result)
             }
             result => self.calls.on_reply(id, result),
         }

@@ -135,6 +135,14 @@ fn no_write_or_token_of_one_tenant_acts_on_another() {
 }
 
 #[test]
+fn no_withdrawn_token_gets_in_at_a_gateway_with_old_settings() {
+    let summary = run_all(0..16, tidewell_lab::sim::run_withdrawals);
+    for what in ["calls let in", "calls refused", "updates"] {
+        assert!(summary.counts[what] > 100, "{summary}");
+    }
+}
+
+#[test]
 fn no_change_feed_skips_reorders_or_invents_a_change() {
     let summary = run_all(0..48, tidewell_lab::sim::run_seed_with_consumers);
     assert!(summary.counts["commits in a feed"] > 10_000, "{summary}");

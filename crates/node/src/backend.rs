@@ -100,7 +100,7 @@ impl Backend for NodeBackend {
         self.switchboard.parts().traces.note(step);
     }
 
-    fn fetch(&self, url: http::Uri) -> BoxFuture<'_, Result<bytes::Bytes, String>> {
+    fn fetch(&self, url: http::Uri) -> BoxFuture<'_, Result<tidewell_gateway::Fetched, String>> {
         Box::pin(async { crate::fetch::json(url, self.clock).await.map_err(|error| format!("{error:#}")) })
     }
 

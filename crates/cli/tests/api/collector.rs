@@ -1,5 +1,6 @@
 //! A collector that reads OTLP with OpenTelemetry's own protocol types.
 
+use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
@@ -20,6 +21,8 @@ pub struct Collected {
     pub heads: Vec<String>,
     /// In place of 200. With 0 it never answers.
     pub refusal: Option<u16>,
+    /// For a path, the status and headers to answer with, and the body.
+    pub answers: BTreeMap<&'static str, (&'static str, Vec<u8>)>,
 }
 
 pub struct Collector {
@@ -50,6 +53,10 @@ impl Collector {
         self.state.lock().unwrap().lines.clone()
     }
 
+    pub fn answer(&self, path: &'static str, status: &'static str, body: Vec<u8>) {
+        self.state.lock().unwrap().answers.insert(path, (status, body));
+    }
+
     pub fn refuse(&self, status: Option<u16>) {
         self.state.lock().unwrap().refusal = status;
     }
@@ -62,7 +69,12 @@ fn take(stream: &mut BufReader<TcpStream>, state: &Mutex<Collected>) -> Option<(
     stream.read_exact(&mut body).ok()?;
     assert!(head.contains("content-type: application/x-protobuf"), "{head}");
     let mut state = state.lock().unwrap();
-    match (state.refusal, head.split(' ').nth(1)?) {
+    let path = head.split(' ').nth(1)?;
+    if let Some((status, body)) = state.answers.get(path) {
+        let answer = format!("HTTP/1.1 {status}\r\ncontent-length: {}\r\n\r\n", body.len());
+        return stream.get_mut().write_all(&[answer.as_bytes(), body].concat()).ok();
+    }
+    match (state.refusal, path.trim_start_matches("/moved")) {
         (Some(0), _) => return Some(()),
         (Some(_), _) => {}
         (None, "/v1/traces") => {

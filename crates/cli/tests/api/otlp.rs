@@ -5,12 +5,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use opentelemetry_proto::tonic::collector::trace::v1::{
+    ExportTracePartialSuccess, ExportTraceServiceResponse,
+};
 use opentelemetry_proto::tonic::trace::v1::Span;
+use prost::Message;
 use serde_json::{Value, json};
 use tidewell_lab::local::LocalCluster;
 
 use crate::collector::{Collector, attribute, hex, plain};
-use crate::requests::Server;
+use crate::requests::{Server, response};
 use crate::support::{BINARY, Space, assert_contains, eventually, options, stderr};
 use crate::traces::{begin, relays};
 
@@ -42,7 +46,8 @@ fn a_chain_is_one_trace_from_its_client_to_the_server_that_it_calls() {
     let flags = format!("--otlp {} --otlp-header x-key=a%20b --allow-host {}", collector.url, server.address);
     let [a, _] = relays(&flags, ["a", "b"]);
     let steps = json!([{ "to": "b/p/step" }, { "log": "calling", "url": server.url() + "?key=hunter2" }, { "fail": true }]);
-    let id = begin(&a, &[("traceparent", &format!("00-{TRACE}-{CLIENTS_SPAN}-01"))], steps);
+    let parent = format!("00-{TRACE}-{CLIENTS_SPAN}-01");
+    let id = begin(&a, &[("traceparent", &parent), ("tracestate", "shop=7,cdn=a")], steps);
 
     let spans = spans_once(&collector, 6);
     let find =
@@ -67,10 +72,12 @@ fn a_chain_is_one_trace_from_its_client_to_the_server_that_it_calls() {
         assert!(attribute(&send.attributes, key).is_number(), "{key}");
     }
     assert_eq!([first, failed, answered, reply].map(|it| it.status.is_some()), [false, true, false, true]);
-    assert_contains(&reply.status.as_ref().unwrap().message, "not yet");
-    assert!(!format!("{spans:?}").contains("hunter2"));
+    assert_eq!(attribute(&reply.attributes, "error.type"), "handler_threw");
+    // A message may quote anything.
+    assert!(["hunter2", "not yet"].iter().all(|text| !format!("{spans:?}").contains(text)));
     for (request, span) in server.requests().iter().zip([failed, answered]) {
         assert_contains(request, &format!("traceparent: 00-{TRACE}-{}-01", hex(&span.span_id)));
+        assert_contains(request, "tracestate: shop=7,cdn=a\r\n");
     }
 
     let line = eventually("the line", || collector.lines().pop());
@@ -154,6 +161,91 @@ fn a_collector_that_hangs_or_refuses_holds_nothing_up_and_all_that_it_misses_is_
     });
     assert!(settled() <= said);
     assert_eq!(collector.lines().len() as u64, items(&space, "logs", "sent"));
+}
+
+#[test]
+fn no_span_is_lost_or_held_up_because_the_collector_takes_no_lines() {
+    let collector = Collector::start();
+    let cluster =
+        LocalCluster::start(options(&format!("--otlp {} --trace-memory 16MiB", collector.url))).unwrap();
+    let space = Space::on(Arc::new(cluster), "a");
+    space.deploy("p", "on: { say(ctx, count) { while (count--) console.log('x'.repeat(2000)) } }");
+    collector.answer("/v1/logs", "503 Busy", Vec::new());
+    // Each round makes a batch of its own, and those outnumber the requests that may be under way.
+    for round in 1..=12 {
+        space.run("say", 1);
+        spans_once(&collector, 2 * round);
+    }
+    assert_eq!((items(&space, "traces", "dropped"), collector.lines().len()), (0, 0));
+    collector.state.lock().unwrap().answers.clear();
+    eventually("the lines", || (collector.lines().len() == 12).then_some(()));
+}
+
+#[test]
+fn a_redirect_is_followed_within_the_collector_and_what_it_has_not_taken_is_counted() {
+    let collector = Collector::start();
+    let [a] = relays(&format!("--otlp {}", collector.url), ["a"]);
+    let run_until = |sent, dropped| {
+        begin(&a, &[], json!([{}]));
+        let counts = || ["sent", "dropped"].map(|result| items(&a, "traces", result));
+        eventually("both spans", || (counts().iter().sum::<u64>() == sent + dropped).then_some(()));
+        assert_eq!(counts(), [sent, dropped]);
+    };
+    collector.answer("/v1/traces", "308 Moved\r\nlocation: /moved/v1/traces", Vec::new());
+    run_until(2, 0);
+    assert_eq!(collector.spans().len(), 2);
+
+    let part = ExportTracePartialSuccess { rejected_spans: 2, error_message: "too old".into() };
+    let refusal = ExportTraceServiceResponse { partial_success: Some(part) };
+    collector.answer("/v1/traces", "200 OK", refusal.encode_to_vec());
+    run_until(2, 2);
+    assert_contains(a.cluster.logs(), "too old");
+
+    collector.answer("/v1/traces", "200 OK\r\ncontent-type: text/html", "<p>Sign in".into());
+    run_until(2, 4);
+    let other = Collector::start();
+    let moved = format!("308 Moved\r\nlocation: {}/v1/traces", other.url);
+    collector.answer("/v1/traces", moved.leak(), Vec::new());
+    run_until(2, 6);
+    assert!(other.spans().is_empty());
+}
+
+#[test]
+fn an_attempt_whose_answer_breaks_off_is_an_error() {
+    let cut_off = |requests: &[String]| {
+        Some(response(&format!("200 OK\r\ncontent-length: {}", 4 - requests.len()), "ab"))
+    };
+    let (server, collector) = (Server::answering(cut_off), Collector::start());
+    let [a] = relays(&format!("--otlp {} --allow-host {}", collector.url, server.address), ["a"]);
+    begin(&a, &[], json!([{ "url": server.url() }]));
+    let spans = spans_once(&collector, 5);
+    let attempts = spans.iter().filter(|it| it.name.starts_with("request"));
+    let errors = Vec::from_iter(attempts.map(|it| attribute(&it.attributes, "error.type")));
+    assert_eq!(errors, [json!("broken_answer"), Value::Null]);
+    let count = |result| metric(&a, &format!(r#"outgoing_attempts_total{{result="{result}"}}"#));
+    assert_eq!(["2xx", "no_answer"].map(count), [1, 1]);
+}
+
+#[test]
+fn a_collector_on_this_machine_gets_the_headers_of_the_variable_and_the_option_and_no_proxy_does() {
+    let (collector, proxy) = (Collector::start(), Collector::start());
+    let mut options = options(&format!("--otlp {} --otlp-header x-set=shop", collector.url));
+    options.env = vec![
+        ("OTEL_EXPORTER_OTLP_HEADERS", "x-key=k1,x-set=other".into()),
+        ("HTTP_PROXY", proxy.url.clone()),
+        ("NO_PROXY", String::new()),
+        ("no_proxy", String::new()),
+    ];
+    let space = Space::on(Arc::new(LocalCluster::start(options).unwrap()), "a");
+    space.deploy("p", "on: { go() {} }");
+    space.run("go", 0);
+    spans_once(&collector, 2);
+    for head in &collector.state.lock().unwrap().heads {
+        assert!(
+            head.contains("x-key: k1") && head.contains("x-set: shop") && !head.contains("other"),
+            "{head}"
+        );
+    }
 }
 
 /// A leader runs ahead of its commits. With its followers gone, all that it has run since is lost.

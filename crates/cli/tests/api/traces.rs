@@ -245,3 +245,24 @@ fn many_like_replies_are_counted_unless_they_have_failed_or_led_on() {
         });
     }
 }
+
+#[test]
+fn one_of_thousands_of_siblings_is_traced_with_all_that_it_has_led_to() {
+    let cluster = Arc::new(LocalCluster::start(options("")).unwrap());
+    let space = Space::on(cluster, "a");
+    space.deploy(
+        "p",
+        "on: {
+            all(ctx) { for (let n = 1; n <= 3000; n++) ctx.send('p/_one', n) },
+            _one(ctx, n) { ctx.set('last', ctx.event.id); ctx.send('p/_two', n) },
+            _two(ctx, n) { if (n === 3000) ctx.send('p/_three') },
+            _three() { throw new Error('no') },
+        }",
+    );
+    space.run("all", 0);
+    space.wait_until_drained();
+    let last = space.get("docs/last").is(200);
+    let hops = hops_once(&space, last.as_str().unwrap(), json!(["done", "done", "failed"]));
+    assert!(hops.as_array().unwrap().iter().all(|hop| hop["finishedAt"].is_u64()), "{hops}");
+    assert_eq!(trace(&space, last.as_str().unwrap())["truncated"], false);
+}

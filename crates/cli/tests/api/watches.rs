@@ -221,13 +221,18 @@ fn only_allowed_origins_and_the_nodes_own_may_use_the_api() {
     let own = space.cluster.nodes[0].url.clone();
     assert_eq!(handshake_status(&own, &own), "101");
     for (origin, is_allowed) in [("https://app.example.com", true), ("https://example.com", false)] {
-        let asks = [("origin", origin), ("access-control-request-method", "PUT")];
+        let names = "authorization,baggage,sentry-trace,traceparent,tracestate,x-b3-traceid";
+        let asks = [
+            ("origin", origin),
+            ("access-control-request-method", "PUT"),
+            ("access-control-request-headers", names),
+        ];
         let preflight = space.with_token("").send_with("OPTIONS docs/a", &asks, "");
         let refusal = space.with_token("").send_with("GET docs/a", &asks[..1], "");
         for reply in [&preflight, &refusal] {
             assert_eq!(reply.find_header("access-control-allow-origin"), is_allowed.then_some(origin));
         }
-        assert_eq!(preflight.find_header("access-control-allow-headers").is_some(), is_allowed);
+        assert_eq!(preflight.find_header("access-control-allow-headers"), is_allowed.then_some(names));
         assert_eq!(handshake_status(&own, origin), if is_allowed { "101" } else { "403" });
     }
 }

@@ -157,7 +157,9 @@ async fn wait_for(scope: &Scope<'_>, mut status: EventStatus, until: Instant) ->
                 sleep_until(until.min(asked_at + FIRST_SLICE)).await;
             }
             Ok(Ok(newer)) => status = newer,
-            Ok(Err(error)) if error.code.is_retryable() => sleep(RETRY_PAUSE).await,
+            Ok(Err(error)) if error.code.is_retryable() && !scope.claims.is_outdated() => {
+                sleep(RETRY_PAUSE).await
+            }
             Ok(Err(_)) | Err(_) => break,
         }
     }

@@ -8,7 +8,8 @@ use tidewell_model::{ApiError, Tenant};
 
 use super::{Answer, ok, settings};
 use crate::Gateway;
-use crate::auth::issuers::{Adoption, Issuer, Terms, canonical, keys};
+use crate::auth::issuers::discovery::Published;
+use crate::auth::issuers::{Adoption, Issuer, Terms, canonical, discovery, keys};
 use crate::auth::{Claims, Rights};
 use crate::http::{Headers, Upload, bad_request, parse_object, query_params};
 
@@ -59,7 +60,7 @@ pub async fn add(gateway: &Gateway, claims: &Claims, headers: &Headers<'_>, body
     let (url, audience, user) = (canonical(&url), audience.trim(), user.unwrap_or("{sub}".into()));
     let claims = claims.iter().map(|name| name.trim().to_owned()).collect();
     let terms = Terms { space, user, can: can.texts(), claims, tenant: tenant.unwrap_or(0), tenant_since: 0 };
-    keys::safe_url(url).and_then(|_| terms.check()).map_err(bad_request)?;
+    discovery::safe_url(url).and_then(|_| terms.check()).map_err(bad_request)?;
     if audience.is_empty() {
         return Err(bad_request(
             "`audience` is empty, but only that tells your application's tokens from others'",
@@ -67,23 +68,27 @@ pub async fn add(gateway: &Gateway, claims: &Claims, headers: &Headers<'_>, body
     }
     let before = settings::current(gateway).await?.get::<Issuer>(url);
     // The terms of a known provider can be changed while it is down.
-    let fetched = match keys::fetch(&*gateway.backend, url).await {
+    let (fetched, clock) = match discovery::fetch(&*gateway.backend, url).await {
         Err(cause) if before.is_none() => return Err(bad_request(cause)),
-        fetched => fetched.ok(),
+        Err(_) => (None, gateway.tokens.issuers.clock_of(url)),
+        Ok(Published { keys, flaw: Some(cause), .. }) if before.is_none() && keys.is_empty() => {
+            return Err(bad_request(cause));
+        }
+        Ok(Published { keys, clock, .. }) => (Some(keys), clock),
     };
-    let adoption = Adoption::now(&*gateway.backend)?;
+    let adoption = Adoption::now(&*gateway.backend, clock)?;
     let once = settings::digest_of(headers, ("issuer", url, audience, &terms))?;
     let (stored, _) = settings::change_once(gateway, once, |all| {
         keep_users_apart(all, url, &terms)?;
         let new = || Issuer { audiences: Default::default(), keys: Vec::new(), adoption };
         let mut issuer = all.get(url).unwrap_or_else(new);
         let keys_before = before.as_ref().map(|it| &it.keys);
-        if issuer.keys.is_empty() || keys_before == Some(&issuer.keys) {
+        if issuer.audiences.is_empty() || keys_before == Some(&issuer.keys) {
             issuer.keys = fetched.as_ref().or(keys_before).cloned().unwrap_or_default();
         }
         let tenant_since = match issuer.audiences.get(audience) {
             Some(old) if old.tenant == terms.tenant => old.tenant_since,
-            _ if terms.tenant == 0 => 0,
+            None if terms.tenant == 0 => 0,
             _ => adoption.second,
         };
         issuer.audiences.insert(audience.into(), Terms { tenant_since, ..terms.clone() });

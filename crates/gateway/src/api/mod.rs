@@ -48,6 +48,7 @@ use hyper::header::{ALLOW, AUTHORIZATION, CONNECTION, HeaderValue};
 use serde::Serialize;
 use serde_json::json;
 use tidewell_model::backup::PinnedRead;
+use tidewell_model::caller::ISSUER_HAS_CHANGED;
 use tidewell_model::load::Page;
 use tidewell_model::seniority::RequestTag;
 use tidewell_model::{ApiError, ErrorCode, Json, Name, Now};
@@ -55,6 +56,7 @@ use tokio::time::Instant;
 
 use crate::Gateway;
 use crate::auth::Claims;
+use crate::auth::issuers::check_holder;
 use crate::http::{
     Credentials, Head, JSON, LEADER, Reply, Source, Upload, bad_request, decode, error_reply, is_preflight,
     json_reply, open_error_reply, query_params, reply_of,
@@ -176,7 +178,18 @@ async fn respond(
     };
     let mut body = Upload::new(account.of(tenant), body);
     let mut reply = match route {
-        Some(route) => follow(gateway, route, head, &mut body).await.unwrap_or_else(|e| error_reply(&e)),
+        Some(route) => match follow(gateway, route, head, &mut body).await {
+            // Nothing was done, and the node has learnt the settings by which to judge the token again.
+            Err(error) if error.message == ISSUER_HAS_CHANGED && body.rewind() => {
+                Box::pin(async {
+                    await_news_of_issuer(gateway, head).await;
+                    follow(gateway, route, head, &mut body).await
+                })
+                .await
+            }
+            answer => answer,
+        }
+        .unwrap_or_else(|e| error_reply(&e)),
         None => refuse_path(head.path),
     };
     let (account, left_unread) = (body.account(), body.finish());
@@ -216,6 +229,14 @@ async fn respond_to_upload(
     Ok(respond(gateway, route, head, Source::Whole(body), |_| {}).await)
 }
 
+async fn await_news_of_issuer(gateway: &Gateway, head: &Head<'_>) {
+    if let Credentials::Header(header) = head.credentials
+        && let Some(news) = gateway.tokens.news_for(header, || gateway.backend.id_for_tokens())
+    {
+        news.await;
+    }
+}
+
 /// A token may have been good for an earlier attempt under the key.
 fn leaves_key_open(head: &Head<'_>, error: &ApiError) -> bool {
     error.code == ErrorCode::Unauthorized
@@ -234,7 +255,8 @@ fn authenticate_at(
 ) -> Result<Arc<Claims>, ApiError> {
     match head.credentials {
         Credentials::Header(header) => {
-            gateway.tokens.authenticate(header, now(), || gateway.backend.id_for_tokens())
+            let claims = gateway.tokens.authenticate(header, now(), || gateway.backend.id_for_tokens())?;
+            check_holder(&claims, head.headers.first_claims.get()?).map(|()| claims)
         }
         Credentials::Checked(claims) => Ok(claims.clone()),
     }
@@ -351,6 +373,13 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Head<'_>, body: &mut
             let space = name(space)?;
             claims.require_space(&space)?;
             body.charge_to(claims.tenant());
+            // A WebSocket ends with its token's terms, and failures are cleared in several commits.
+            if claims.is_a_providers()
+                && matches!(head.credentials, Credentials::Header(_))
+                && !matches!(route, SpaceRoute::ClearFailures(_))
+            {
+                body.allow_rewinding();
+            }
             let only_reads = head.method.is_safe()
                 || matches!(route, SpaceRoute::Read | SpaceRoute::Query { .. } | SpaceRoute::Triggers);
             let issued = issued(&claims, head.headers.tenant()?, !only_reads)?;

@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use serde_json::json;
 use tidewell_model::message::Issued;
 use tidewell_model::request::{Docs, Expect, Guard, Request, Response, Selection};
+use tidewell_model::version::SEVENTH;
 use tidewell_model::{ApiError, Cause, ErrorCode, Name, Tenant, Text, limits};
 
 use super::{Answer, ok};
@@ -27,7 +28,8 @@ pub struct Scope<'a> {
 pub fn issued(claims: &Claims, named: Option<Tenant>, is_write: bool) -> Result<Option<Issued>, ApiError> {
     match (claims.issued(), named) {
         (None, _) => Ok(named.or(is_write.then_some(0)).map(Issued::For)),
-        (Some(Issued::Token(own, _)), Some(named)) if own != named => {
+        (Some(own), Some(named)) if own.tenant() != named => {
+            let own = own.tenant();
             let message =
                 format!("the request names the tenant {named}, but its token is for the tenant {own}");
             Err(ApiError::new(ErrorCode::WrongTenant, message))
@@ -69,7 +71,10 @@ impl Scope<'_> {
 
     /// That of an event which it posts.
     pub fn cause(&self) -> Cause {
-        self.headers.traceparent.get().ok().flatten().map_or(Cause::NONE, Cause::traced)
+        let Headers { traceparent, tracestate, .. } = self.headers;
+        let cause = traceparent.get().ok().flatten().map_or(Cause::NONE, Cause::traced);
+        let has_state = !tracestate.is_empty() && self.gateway.backend.version() >= SEVENTH;
+        if has_state { cause.with_tracestate(tracestate) } else { cause }
     }
 
     pub fn idempotency_key(&self) -> Result<Option<Text>, ApiError> {

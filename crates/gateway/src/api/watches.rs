@@ -14,6 +14,7 @@ use tokio::time::timeout;
 
 use crate::Gateway;
 use crate::auth::Claims;
+use crate::auth::issuers::freshness;
 use crate::http::{Head, Source, Upload, error_reply, parse_param, query_pairs, query_params, reply_of};
 use crate::live::{Framing, HEARTBEAT, Watcher, require_rights, targets};
 use crate::shown_doc::LatestDisclosure;
@@ -43,6 +44,7 @@ pub async fn serve(
     require_rights(&claims, &space, &targets)?;
     let watch = Watch {
         watcher: Watcher::new(gateway, space.clone(), targets, issued, LatestDisclosure::to(&claims))?,
+        space: space.clone(),
         gateway: gateway.clone(),
         claims,
     };
@@ -89,6 +91,7 @@ fn reply_with(events: impl Stream<Item = Bytes> + Send + 'static) -> hyper::Resp
 struct Watch {
     gateway: Arc<Gateway>,
     claims: Arc<Claims>,
+    space: Name,
     watcher: Watcher,
 }
 
@@ -98,6 +101,9 @@ impl Watch {
         let wait = self.claims.time_left(self.gateway.backend.now().wall).min(HEARTBEAT);
         let update =
             self.gateway.departure.unless_ending(timeout(wait, self.watcher.next(Framing::Event))).await?;
+        if matches!(update, Ok(Ok(_))) && freshness::is_in_doubt(&self.gateway, &self.claims) {
+            Box::pin(freshness::confirm(&self.gateway, &self.space, &self.claims)).await?;
+        }
         self.claims.check_time(self.gateway.backend.now())?;
         update.unwrap_or(Ok(Bytes::from_static(b":\n\n")))
     }

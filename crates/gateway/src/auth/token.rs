@@ -7,6 +7,7 @@ use std::time::Duration;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+use tidewell_model::caller::ISSUER_HAS_CHANGED;
 use tidewell_model::cluster::ClusterId;
 use tidewell_model::ids::excerpt;
 use tidewell_model::message::Issued;
@@ -18,7 +19,7 @@ use super::{Right, Rights};
 /// The user of admin tokens. No other token may bear it, or it would share their keys and events.
 const ADMIN_USER: &str = "@admin";
 /// In seconds this is after the year 5000, and in milliseconds it is in 1973.
-const LAST_SECOND: f64 = 1e11;
+pub(super) const LAST_SECOND: f64 = 1e11;
 /// Of the claims that programs see, as JSON. Each event carries them until it has run.
 const SHOWN_BYTES: usize = 4 << 10;
 
@@ -204,31 +205,31 @@ impl Claims {
         Self { iat: Some(seconds.into()), ..self }
     }
 
-    pub(super) fn timed(
-        self,
-        exp: serde_json::Number,
-        nbf: Option<f64>,
-        iat: Option<serde_json::Number>,
-    ) -> Self {
-        Self { exp, nbf, iat, ..self }
+    pub(super) fn timed(self, exp: serde_json::Number, nbf: Option<f64>) -> Self {
+        Self { exp, nbf, ..self }
     }
 
     pub(super) fn vouched_by(self, voucher: &Arc<Voucher>, is_younger_than_cluster: bool) -> Self {
         Self { voucher: Some(Arc::downgrade(voucher)), has_own_key: is_younger_than_cluster, ..self }
     }
 
+    pub(crate) fn is_a_providers(&self) -> bool {
+        self.voucher.is_some()
+    }
+
+    /// `None` unless it is an identity provider's.
+    pub(super) fn voucher(&self) -> Option<&Weak<Voucher>> {
+        self.voucher.as_ref()
+    }
+
     /// Its provider's key or terms have changed since it was verified.
-    pub(super) fn is_outdated(&self) -> bool {
+    pub(crate) fn is_outdated(&self) -> bool {
         self.voucher.as_ref().is_some_and(|voucher| voucher.strong_count() == 0)
     }
 
     /// A token that does not say in seconds counts as old.
     fn second_of_issue(&self) -> f64 {
         self.iat.as_ref().and_then(|iat| iat.as_f64()).filter(|&iat| iat < LAST_SECOND).unwrap_or_default()
-    }
-
-    pub(super) fn is_issued_since(&self, second: u64) -> bool {
-        self.second_of_issue() >= second as f64
     }
 
     pub fn for_tenant(self, tenant: Tenant) -> Self {
@@ -241,12 +242,16 @@ impl Claims {
             true => Issued::WITH_OWN_KEY,
             false => (self.second_of_issue() * 1000.0) as UnixMs,
         };
-        (!self.admin).then(|| Issued::Token(self.tenant.unwrap_or(0), at()))
+        let tenant = self.tenant()?;
+        Some(match &self.voucher {
+            Some(voucher) => Voucher::issued(voucher, tenant, at()),
+            None => Issued::Token(tenant, at()),
+        })
     }
 
     /// `None` for the admin.
     pub(crate) fn tenant(&self) -> Option<Tenant> {
-        self.issued().map(Issued::tenant)
+        (!self.admin).then(|| self.tenant.unwrap_or(0))
     }
 
     fn check_form(&self) -> Result<(), String> {
@@ -272,10 +277,7 @@ impl Claims {
     /// Clients take a 401 as final, so in a doubt it needs a flaw that holds at every possible time.
     pub(crate) fn check_time(&self, now: Now) -> Result<(), ApiError> {
         if self.is_outdated() {
-            return Err(ApiError::new(
-                ErrorCode::Unavailable,
-                "its issuer has changed, so show the token again",
-            ));
+            return Err(ApiError::new(ErrorCode::Unavailable, ISSUER_HAS_CHANGED));
         }
         let Some(flaw) = self.flaw_between(now.wall, now.wall) else { return self.check_late_end(now) };
         if now.doubt.is_wide() && self.flaw_between(now.floor(), now.doubt.ceiling(now.wall)).is_none() {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::BoxFuture;
 use hyper::header::HeaderValue;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -58,12 +59,12 @@ impl Verifier {
     /// Waits for what would settle a provider's token whose issuer or key is not known yet, if the header has one.
     pub fn news_for<'a>(
         &'a self,
-        header: Option<&'a HeaderValue>,
-        cluster: impl Fn() -> Option<ClusterId> + 'a,
-    ) -> Option<impl Future<Output = ()> + 'a> {
+        header: Option<&HeaderValue>,
+        cluster: impl Fn() -> Option<ClusterId> + Send + Sync + 'a,
+    ) -> Option<BoxFuture<'a, ()>> {
         let token = token_in(header).filter(|token| is_a_providers(token))?;
-        let doubt = move || self.open(token, &cluster).err()?.doubt;
-        let first = doubt()?;
+        let (first, token) = (self.open(token, &cluster).err()?.doubt?, token.to_vec());
+        let doubt = move || self.open(&token, &cluster).err()?.doubt;
         Some(Box::pin(async move {
             let settle = async {
                 first.look_ends().await;

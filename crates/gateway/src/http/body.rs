@@ -211,6 +211,9 @@ pub struct Upload<'a> {
     tab: Tab,
     among_strangers: Option<Place<'a>>,
     for_ids: Option<Charge>,
+    may_rewind: bool,
+    /// What has been read, for as long as it may rewind.
+    kept: Option<Bytes>,
 }
 
 impl<'a> Upload<'a> {
@@ -222,7 +225,16 @@ impl<'a> Upload<'a> {
         {
             source = Source::Refused(error);
         }
-        Self { account, ended, source, tab, among_strangers: None, for_ids: None }
+        Self {
+            account,
+            ended,
+            source,
+            tab,
+            among_strangers: None,
+            for_ids: None,
+            may_rewind: false,
+            kept: None,
+        }
     }
 
     /// Anyone can name any space, so all bodies without a token together get the memory of one.
@@ -252,9 +264,22 @@ impl<'a> Upload<'a> {
         Ok(())
     }
 
+    /// Before it is read.
+    pub fn allow_rewinding(&mut self) {
+        self.may_rewind = true;
+    }
+
+    /// Lets it be read once more, if that is allowed.
+    pub fn rewind(&mut self) -> bool {
+        if let Some(text) = self.kept.take() {
+            (self.source, self.ended) = (Source::Whole(text), false);
+        }
+        self.may_rewind
+    }
+
     /// For a request that goes on to wait, and keeps nothing of its body.
     pub fn release(&mut self) {
-        self.tab = Tab::default();
+        (self.tab, self.may_rewind, self.kept) = (Tab::default(), false, None);
         if let Source::Whole(whole) = &mut self.source {
             *whole = Bytes::new();
         }
@@ -280,11 +305,15 @@ impl<'a> Upload<'a> {
     }
 
     async fn read_within(&mut self, what: &str, limit: usize, most: usize) -> Result<Bytes, ApiError> {
-        if matches!(self.source, Source::Whole(_)) {
-            return self.collect(what, limit, most).await;
-        }
         let late = || bad_request(format!("{what} did not arrive within {} s", READ_TIMEOUT.as_secs()));
-        tokio::time::timeout(READ_TIMEOUT, self.collect(what, limit, most)).await.map_err(|_| late())?
+        let text = match self.source {
+            Source::Whole(_) => self.collect(what, limit, most).await?,
+            _ => tokio::time::timeout(READ_TIMEOUT, self.collect(what, limit, most))
+                .await
+                .map_err(|_| late())??,
+        };
+        self.kept = self.may_rewind.then(|| text.clone());
+        Ok(text)
     }
 
     async fn collect(&mut self, what: &str, limit: usize, most: usize) -> Result<Bytes, ApiError> {

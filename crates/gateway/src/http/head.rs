@@ -31,6 +31,9 @@ pub struct Headers<'a> {
     pub if_none_match: Header<'a>,
     pub tenant: Header<'a>,
     pub traceparent: Header<'a>,
+    pub tracestate: Vec<&'a str>,
+    /// Those of the token with which a call began, if it goes on with another.
+    pub first_claims: Header<'a>,
 }
 
 impl Headers<'_> {
@@ -81,6 +84,10 @@ impl<'a> Head<'a> {
                 _ if name.as_str() == "idempotency-key" => headers.key.add("idempotency-key", value),
                 _ if name.as_str() == "tidewell-tenant" => headers.tenant.add("tidewell-tenant", value),
                 _ if name.as_str() == "traceparent" => headers.traceparent.add("traceparent", value),
+                _ if name.as_str() == "tracestate" => headers.tracestate.extend(value.to_str()),
+                _ if name.as_str() == "tidewell-first-claims" => {
+                    headers.first_claims.add("tidewell-first-claims", value)
+                }
                 _ => {}
             }
         }

@@ -55,13 +55,13 @@ impl Origins {
             return;
         }
         reply.insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, origin.clone());
+        // Tracing libraries add headers of many names, and no header but the token grants anything.
+        for names in request.headers.get_all(header::ACCESS_CONTROL_REQUEST_HEADERS) {
+            reply.append(header::ACCESS_CONTROL_ALLOW_HEADERS, names.clone());
+        }
         let mut set = |name, value| reply.insert(name, HeaderValue::from_static(value));
         if is_preflight(request) {
             set(header::ACCESS_CONTROL_ALLOW_METHODS, "GET, HEAD, POST, PUT, DELETE");
-            set(
-                header::ACCESS_CONTROL_ALLOW_HEADERS,
-                "Authorization, Content-Type, Idempotency-Key, If-Match, If-None-Match, Last-Event-ID, Tidewell-Tenant, Traceparent",
-            );
             set(header::ACCESS_CONTROL_MAX_AGE, "7200");
         } else {
             set(header::ACCESS_CONTROL_EXPOSE_HEADERS, "Date, ETag, Retry-After, Tidewell-Leader");

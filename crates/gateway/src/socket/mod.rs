@@ -24,6 +24,7 @@ use tokio::time::{Instant, Sleep, sleep, timeout};
 use tokio_websockets::{CloseCode, Config, Limits, Message, ServerBuilder, WebSocketStream};
 
 use crate::Gateway;
+use crate::auth::Claims;
 use crate::departure::{Phase, stopping};
 use crate::http::READ_TIMEOUT;
 use crate::live::HEARTBEAT;
@@ -197,6 +198,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
             if self.session.is_backed_up() || self.unanswered_pings >= UNANSWERED_PINGS {
                 return Ok(has_new_token);
             }
+            let Poll::Ready(settled) = self.session.settle_token(context)? else { return Ok(has_new_token) };
+            if let Some(claims) = settled {
+                self.on_token(&claims);
+                has_new_token = true;
+                continue;
+            }
             let next = self.socket.poll_next_unpin(context);
             self.last_read.take();
             let Poll::Ready(message) = next else { return Ok(has_new_token) };
@@ -209,13 +216,17 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
             self.socket.get_mut().end_message();
             let text = self.last_read.insert(message.into_payload().into());
             if let Some(claims) = self.session.on_text(text)? {
-                self.socket.get_mut().charge_to(claims.space(), claims.tenant());
-                self.socket.limits_mut().set_max_payload_len(Some(MESSAGE_BYTES));
+                self.on_token(&claims);
                 has_new_token = true;
             }
         }
         context.waker().wake_by_ref();
         Ok(has_new_token)
+    }
+
+    fn on_token(&mut self, claims: &Claims) {
+        self.socket.get_mut().charge_to(claims.space(), claims.tenant());
+        self.socket.limits_mut().set_max_payload_len(Some(MESSAGE_BYTES));
     }
 
     fn write(&mut self, context: &mut Context<'_>) -> Result<(), End> {

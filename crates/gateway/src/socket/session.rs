@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,6 +18,7 @@ use tidewell_model::{ApiError, ErrorCode, Name, Tenant, Text};
 use super::allowance::{Paid, SocketCredit};
 use super::wire::{self, OwnedHead, Parsed, Wish};
 use crate::api::queries::require_query;
+use crate::auth::issuers::freshness;
 use crate::auth::{Claims, unauthorized};
 use crate::http::{Head, bad_request, json_reply};
 use crate::live::{Framing, QueryWatcher, Reach, Watcher, require_rights};
@@ -89,6 +90,8 @@ struct Watched {
     tenant: Option<Tenant>,
     /// A token that the store has yet to take. The client hears nothing of the watch before it has.
     unchecked: Option<Issued>,
+    /// Its update has waited until the token's issuer was confirmed.
+    is_confirmed: bool,
 }
 
 impl Watched {
@@ -122,9 +125,17 @@ enum Source {
     Query(Box<QueryWatcher>),
 }
 
+/// A token whose issuer or key the node is looking for, and the messages that came with it.
+struct Doubted<'a> {
+    news: BoxFuture<'a, ()>,
+    token: Parsed,
+    rest: Vec<Parsed>,
+}
+
 pub struct Session<'a> {
     gateway: &'a Arc<Gateway>,
     token: Option<Arc<Claims>>,
+    doubted: Option<Box<Doubted<'a>>>,
     disclosure: LatestDisclosure,
     requests: Running<'a, Bytes, Paid>,
     allowance: SocketCredit<'a>,
@@ -148,6 +159,7 @@ impl<'a> Session<'a> {
         Self {
             gateway,
             token: None,
+            doubted: None,
             disclosure: LatestDisclosure::default(),
             requests,
             allowance: SocketCredit::new(&gateway.memory),
@@ -183,12 +195,36 @@ impl<'a> Session<'a> {
     /// Gives the claims if the text had a token. An error ends the connection.
     pub fn on_text(&mut self, text: &Bytes) -> Result<Option<Arc<Claims>>, ApiError> {
         if !wire::is_array(text) {
-            return self.on_message(wire::parse(text)?);
+            return self.on_messages([wire::parse(text)?]);
         }
         self.takes_arrays = true;
-        wire::parse_array(text, MAX_REQUESTS)?
-            .into_iter()
-            .try_fold(None, |claims, message| Ok(self.on_message(message)?.or(claims)))
+        self.on_messages(wire::parse_array(text, MAX_REQUESTS)?)
+    }
+
+    /// No further text may be given until this is ready. Like [`Self::on_text`], it gives the claims of a new token.
+    pub fn settle_token(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<Arc<Claims>>, ApiError>> {
+        let Some(doubted) = &mut self.doubted else { return Poll::Ready(Ok(None)) };
+        ready!(doubted.news.poll_unpin(context));
+        let Doubted { token, rest, .. } = *self.doubted.take().expect("it was just polled");
+        let claims = self.on_message(token)?;
+        Poll::Ready(Ok(self.on_messages(rest)?.or(claims)))
+    }
+
+    fn on_messages(
+        &mut self,
+        messages: impl IntoIterator<Item = Parsed>,
+    ) -> Result<Option<Arc<Claims>>, ApiError> {
+        let (mut messages, mut claims, gateway) = (messages.into_iter(), None, self.gateway);
+        while let Some(message) = messages.next() {
+            if let (_, Ok(Wish::Token { header, .. })) = &message
+                && let Some(news) = gateway.tokens.news_for(Some(header), || gateway.backend.id_for_tokens())
+            {
+                self.doubted = Some(Box::new(Doubted { news, token: message, rest: messages.collect() }));
+                break;
+            }
+            claims = self.on_message(message)?.or(claims);
+        }
+        Ok(claims)
     }
 
     pub fn on_message(&mut self, (id, wish): Parsed) -> Result<Option<Arc<Claims>>, ApiError> {
@@ -310,7 +346,8 @@ impl<'a> Session<'a> {
     ) -> Result<(), ApiError> {
         let issued = api::issued(claims, tenant, false)?;
         let disclosure = self.disclosure.clone();
-        let mut watched = Watched { space: space.clone(), subject, tenant, unchecked: None };
+        let mut watched =
+            Watched { space: space.clone(), subject, tenant, unchecked: None, is_confirmed: false };
         watched.admit(claims)?;
         self.watches.check_room(MAX_WATCHES, "watches")?;
         let watcher = match &mut watched.subject {
@@ -393,6 +430,18 @@ impl<'a> Session<'a> {
                 let update = update.and_then(|text| self.allowance.hold(&space, text));
                 self.watches.start(id, (watched, reach), async move {
                     (watcher, calls.tenancy(&space, Some(issued)).await.and(update))
+                });
+                continue;
+            }
+            let gateway = self.gateway;
+            if !std::mem::take(&mut watched.is_confirmed)
+                && !tells_nothing
+                && let Some(claims) = self.token.as_ref().filter(|it| freshness::is_in_doubt(gateway, it))
+            {
+                let (claims, space) = (claims.clone(), watched.space.clone());
+                let update = update.and_then(|text| self.allowance.hold(&space, text));
+                self.watches.start(id, (Watched { is_confirmed: true, ..watched }, reach), async move {
+                    (watcher, freshness::confirm(gateway, &space, &claims).await.and(update))
                 });
                 continue;
             }

@@ -84,7 +84,7 @@ impl OwnedHead {
         let (path, query) = self.target.split_once('?').unwrap_or((&self.target, ""));
         let [key, if_match, if_none_match, tenant, traceparent] =
             self.headers.each_ref().map(|it| it.as_deref().map_or(Header::Absent, Header::Given));
-        let headers = Headers { key, if_match, if_none_match, tenant, traceparent };
+        let headers = Headers { key, if_match, if_none_match, tenant, traceparent, ..Headers::default() };
         Head { method: &self.method, path, query, credentials: Credentials::Checked(claims), headers }
     }
 }

@@ -119,7 +119,7 @@ async fn run_locally(args: &Args, dir: PathBuf, recorder: Recorder) -> Result<Ve
         stores: args.stores.unwrap_or(args.nodes).into(),
         executors: args.executors.or(args.stores.and(Some(2))).unwrap_or(0).into(),
         flags: flags.into(),
-        cores: None,
+        ..Default::default()
     })?;
     let kinds = if args.faults.is_empty() { Kind::value_variants() } else { &args.faults };
     let client = Client::new(&cluster.urls(), &cluster.token)?;

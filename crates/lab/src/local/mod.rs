@@ -42,13 +42,23 @@ pub struct Options {
     pub executors: usize,
     /// More flags for `tidewell cluster up`, such as `--allow-faults`.
     pub flags: Vec<String>,
+    /// More variables for it, and for the nodes that it starts.
+    pub env: Vec<(&'static str, String)>,
     /// The cores that all nodes share, as `taskset` lists them: `0-8`.
     pub cores: Option<String>,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { binary: None, dir: None, stores: 3, executors: 0, flags: Vec::new(), cores: None }
+        Self {
+            binary: None,
+            dir: None,
+            stores: 3,
+            executors: 0,
+            flags: Vec::new(),
+            env: Vec::new(),
+            cores: None,
+        }
     }
 }
 
@@ -122,7 +132,9 @@ impl LocalCluster {
             (nodes, 0) => format!("--nodes {nodes}"),
             (stores, executors) => format!("--stores {stores} --executors {executors}"),
         };
-        let mut words = vec![binary.display().to_string(), "cluster".into(), "up".into()];
+        let mut words = vec!["env".to_owned()];
+        words.extend(options.env.iter().map(|(name, value)| format!("{name}={value}")));
+        words.extend([binary.display().to_string(), "cluster".into(), "up".into()]);
         words.extend(["--dir".into(), dir.display().to_string(), "--port".into(), ports.first.to_string()]);
         words.extend(counts.split(' ').map(String::from).chain(options.flags));
         let mut cluster = Self {

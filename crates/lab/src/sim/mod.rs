@@ -39,6 +39,7 @@ mod trial;
 mod troubled_recovery;
 mod twins;
 mod usage;
+mod withdrawals;
 mod world;
 
 use std::io::{IsTerminal, stdout};
@@ -92,6 +93,7 @@ pub use self::trial::{
 pub use self::troubled_recovery::run_troubled_recovery;
 pub use self::twins::run_twins;
 pub use self::usage::{run_usage, run_usage_through_stops};
+pub use self::withdrawals::run_withdrawals;
 
 #[derive(Debug, clap::Args)]
 #[command(group(clap::ArgGroup::new("scenario").conflicts_with_all(["machines", "sum"])))]
@@ -128,6 +130,9 @@ pub struct Args {
     /// Checks only that no write, token or change feed crosses from one tenant of a name to another
     #[arg(long, group = "scenario")]
     tenants: bool,
+    /// Checks only that an identity provider's withdrawn tokens fail, also at gateways with old settings
+    #[arg(long, group = "scenario")]
+    withdrawals: bool,
     /// Sends bursts into emptied caches, and cold handlers to other threads
     #[arg(long, group = "scenario")]
     cold: bool,
@@ -229,6 +234,7 @@ fn simulate(args: &Args) -> Result<Summary> {
         _ if args.splitting => run_splitting_seed,
         _ if args.feeds => run_seed_with_consumers,
         _ if args.tenants => run_tenants,
+        _ if args.withdrawals => run_withdrawals,
         _ if args.cold => run_cold_seed,
         _ if args.wrong_clocks => run_seed_with_wrong_clocks,
         _ if args.one_wrong_clock => run_seed_with_one_wrong_clock,

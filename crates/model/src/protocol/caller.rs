@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub use super::call::Call;
 use super::round_trip::RoundTrip;
-use crate::message::CallId;
+use crate::message::{CallId, Issued};
 use crate::request::{Refusal, Response};
 use crate::routing::{Route, Router};
 use crate::{ApiError, BootId, ErrorCode, HashMap, Message, Millis, Name, NodeId, ShardId, SpaceHash};
@@ -48,6 +48,8 @@ const REPEAT: u32 = (1 << ATTEMPT_BITS) - 1;
 pub const TURNED_AWAY: &str = "the space has moved on from the node that was asked";
 /// The message for a survey that must wait for a new leader, which is getting on. Its call lasts at least this much longer.
 pub const STILL_READING: &str = "a shard's new leader is still reading its spaces";
+/// The message for a provider's token whose key or terms have changed since it was verified. Its call has done nothing.
+pub const ISSUER_HAS_CHANGED: &str = "its issuer has changed, so show the token again";
 const PROLONGED_BY: Millis = 5_000;
 
 impl CallId {
@@ -267,13 +269,24 @@ impl<T> Caller<T> {
         });
     }
 
+    /// Changes in whose name a call's further attempts are made.
+    pub fn reissue(&mut self, id: CallId, renew: impl FnOnce(Issued) -> Issued) {
+        if let Some(pending) = self.pending.get_mut(&(id.number >> ATTEMPT_BITS))
+            && let Call::Issued(_, _, issued) = &mut pending.call
+        {
+            *issued = renew(*issued);
+        }
+    }
+
     pub fn on_reply(&mut self, now: Millis, id: CallId, result: Result<Response, Refusal>) {
         if (id.boot, id.lane) != (self.boot, self.lane) {
             return;
         }
         let number = id.number >> ATTEMPT_BITS;
-        if matches!(result, Err(Refusal::Error(_) | Refusal::Kept(_) | Refusal::Elsewhere(_)))
-            && let Some(pending) = self.pending.get_mut(&number)
+        if matches!(
+            result,
+            Err(Refusal::Error(_) | Refusal::Kept(_) | Refusal::Elsewhere(_) | Refusal::NewerIssuers(_))
+        ) && let Some(pending) = self.pending.get_mut(&number)
         {
             pending.open.retain(|&attempt| attempt != id.number);
         }
@@ -306,6 +319,16 @@ impl<T> Caller<T> {
             }
             Err(Refusal::Error(error)) => self.finished.push((pending.token, Err(error))),
             Err(Refusal::Kept(error)) => self.finished.push((pending.token, Err(error.kept()))),
+            Err(Refusal::NewerIssuers(newer)) => match pending.call {
+                Call::Issued(_, _, issued) if issued.revision() >= Some(newer.revision) => {
+                    self.retry(now, pending)
+                }
+                _ if !pending.open.is_empty() => self.give_up(pending),
+                _ => {
+                    let error = ApiError::new(ErrorCode::Unavailable, ISSUER_HAS_CHANGED);
+                    self.finished.push((pending.token, Err(error)));
+                }
+            },
             Err(Refusal::Unsure) => self.fate_unknown(now, pending),
             Err(Refusal::Elsewhere(_)) if matches!(pending.call, Call::Query(..)) => {
                 self.finished.push((pending.token, Err(ApiError::new(ErrorCode::Unavailable, TURNED_AWAY))));

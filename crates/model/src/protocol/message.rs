@@ -163,6 +163,10 @@ pub enum Issued {
     Token(Tenant, UnixMs),
     /// The admin names it, or a watch has begun with it.
     For(Tenant),
+    /// A `Token` of an identity provider, which the settings of `revision` have allowed. A shard with later ones refuses
+    /// it. `voucher` tells the gateway what to look for in those. It and the second of signing are short, so that no
+    /// message grows. From version 7.
+    Vouched { tenant: Tenant, second: u32, revision: u64, voucher: [u8; 3] },
 }
 
 impl Issued {
@@ -171,8 +175,31 @@ impl Issued {
     pub const WITH_OWN_KEY: UnixMs = UnixMs::MAX;
 
     pub fn tenant(self) -> Tenant {
-        let (Self::Token(tenant, _) | Self::For(tenant)) = self;
+        let (Self::Token(tenant, _) | Self::For(tenant) | Self::Vouched { tenant, .. }) = self;
         tenant
+    }
+
+    pub fn vouched(tenant: Tenant, at: UnixMs, revision: u64, voucher: [u8; 3]) -> Self {
+        let second = if at == Self::WITH_OWN_KEY {
+            u32::MAX
+        } else {
+            (at / 1_000).min(u64::from(u32::MAX - 1)) as u32
+        };
+        Self::Vouched { tenant, second, revision, voucher }
+    }
+
+    /// That of the settings which it rests on, if it rests on any.
+    pub fn revision(self) -> Option<u64> {
+        if let Self::Vouched { revision, .. } = self { Some(revision) } else { None }
+    }
+
+    /// What is left to check once the revision has passed.
+    pub fn without_revision(self) -> Self {
+        match self {
+            Self::Vouched { tenant, second: u32::MAX, .. } => Self::Token(tenant, Self::WITH_OWN_KEY),
+            Self::Vouched { tenant, second, .. } => Self::Token(tenant, UnixMs::from(second) * 1_000),
+            _ => self,
+        }
     }
 }
 

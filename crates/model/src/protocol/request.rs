@@ -442,6 +442,9 @@ pub enum Refusal {
     Unsure,
     /// An error that is stored under the request's key. From version 6.
     Kept(ApiError),
+    /// Nothing was done: the shard has later settings than those that allowed the call's token. These are their
+    /// identity providers. From version 7.
+    NewerIssuers(std::sync::Arc<crate::settings::Settings>),
 }
 
 impl From<ApiError> for Refusal {

@@ -74,6 +74,15 @@ impl Settings {
         of_topic.map(|((_, name), entry)| (name.clone(), decode(entry)))
     }
 
+    /// The same revision, without the other topics.
+    pub fn only(&self, topic: Topic) -> Self {
+        let of_topic = self.entries.iter().filter(|((own, _), _)| *own == topic);
+        Self {
+            revision: self.revision,
+            entries: of_topic.map(|(key, it)| (key.clone(), it.clone())).collect(),
+        }
+    }
+
     /// The revision that last changed a value.
     pub fn since<T: Setting>(&self, name: &str) -> Option<u64> {
         self.entries.get(&(T::TOPIC, name.into())).map(|entry| entry.since)

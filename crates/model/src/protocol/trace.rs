@@ -2,6 +2,8 @@
 //!
 //! A leader's notes wait at its output gate, like its answers. So each tells of something that has committed.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::event::{EventId, LogLine, Source};
@@ -9,6 +11,8 @@ use crate::{Cause, EventErrorCode, Millis, Name, NodeId, ShortCause, Tenant, Tex
 
 /// The most steps that a node, or a party of them, gives for one question.
 pub const MOST_STEPS: usize = 4_000;
+/// A few steps have it too.
+pub const TAG_OF_LINES: u32 = 0;
 const HEAD_BYTES: usize = 8;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -16,7 +20,7 @@ pub enum Detail {
     #[default]
     None,
     Steps,
-    /// Also log lines, errors' messages and quick posts.
+    /// Also log lines and quick posts.
     ForExport,
 }
 
@@ -24,6 +28,8 @@ pub enum Detail {
 pub enum Note {
     Step(Step),
     Line(Line),
+    /// An attempt whose answer had a good head, and a body that broke off or was of no use.
+    Spoilt(Step),
 }
 
 /// Something that has happened to an event or a request.
@@ -72,6 +78,7 @@ pub struct Run {
     /// From its acceptance until its leader took its outcome.
     pub judged_after: Millis,
     pub spent: Option<Spent>,
+    /// Only release 0.6.0 gives it a message, which nothing shows.
     pub error: Option<(EventErrorCode, Text)>,
 }
 
@@ -228,8 +235,8 @@ impl Notes {
     const SLOW: Millis = 250;
 
     pub fn push(&mut self, note: &Note) {
-        let (start, mut tag) = (self.bytes.len(), 0);
-        if let Note::Step(step) = note {
+        let (start, mut tag) = (self.bytes.len(), TAG_OF_LINES);
+        if let Note::Step(step) | Note::Spoilt(step) = note {
             tag = step.tag();
             if let Fact::Ran(Run { judged_after: took @ Self::SLOW.., .. }) = step.fact {
                 self.slowest = self.slowest.take().max(Some(Box::new((took, step.id.clone()))));
@@ -285,6 +292,13 @@ pub struct Search {
     pub only: Option<EventId>,
     /// Of those that were noted from then on, the earliest.
     pub since: UnixMs,
+}
+
+/// The steps of some of a chain's events, and of those that they have led to directly. From version 7.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offspring {
+    pub root: EventId,
+    pub of: BTreeSet<EventId>,
 }
 
 /// A step as a node remembers it.

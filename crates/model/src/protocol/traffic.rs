@@ -103,6 +103,8 @@ pub enum Topic {
     Traffic,
     TrafficAndTroubles,
     Steps(Box<Search>),
+    /// From version 7.
+    Offspring(Box<crate::trace::Offspring>),
 }
 
 /// What some nodes have answered. Its size does not grow with their number.

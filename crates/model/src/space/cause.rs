@@ -17,8 +17,15 @@ struct Known {
     /// `None` if it is the parent.
     root: Option<EventId>,
     user: Option<Text>,
+    /// From version 7, a space and the post's `tracestate` may follow.
     traceparent: Option<Text>,
 }
+
+/// W3C Trace Context asks that so much of a `tracestate` is passed on.
+const TRACESTATE_BYTES: usize = 512;
+
+/// A post's `traceparent`, and its `tracestate` if it had one.
+pub type TraceContext<'a> = (&'a str, Option<&'a str>);
 
 /// A cause as a row has it. Most are an effect's, whose own id tells all but a number.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,8 +130,28 @@ impl Cause {
         self.0.as_ref().and_then(|known| known.root.as_ref()).or(self.parent()).unwrap_or(id)
     }
 
-    pub fn traceparent(&self) -> Option<&Text> {
-        self.0.as_ref()?.traceparent.as_ref()
+    /// With as many whole entries of these `tracestate` headers as fit, if it has a `traceparent`. From version 7.
+    pub fn with_tracestate(self, headers: &[&str]) -> Self {
+        let Some(parent) = self.traceparent() else { return self };
+        let is_entry = |it: &&str| it.contains('=') && it.bytes().all(|byte| matches!(byte, b' '..=b'~'));
+        let mut bytes = 0;
+        let fits = |entry: &&str| {
+            bytes += entry.len() + 1;
+            bytes <= TRACESTATE_BYTES + 1
+        };
+        let entries =
+            headers.iter().flat_map(|it| it.split(',')).map(str::trim).filter(is_entry).take_while(fits);
+        let both = format!("{parent} {}", Vec::from_iter(entries).join(","));
+        Self::of(Known { traceparent: Some(both.trim_end().into()), ..self.known() })
+    }
+
+    pub fn traceparent(&self) -> Option<&str> {
+        Some(self.trace_context()?.0)
+    }
+
+    fn trace_context(&self) -> Option<TraceContext<'_>> {
+        let both = self.0.as_ref()?.traceparent.as_ref()?;
+        Some(both.split_once(' ').map_or((both, None), |(parent, state)| (parent, Some(state))))
     }
 
     /// `None` leaves it as it is.
@@ -149,7 +176,7 @@ impl Cause {
     }
 
     fn shown_if(&self, id: &EventId, is_visible: impl Fn(&&EventId) -> bool) -> ShownCause {
-        let Known { parent, user, traceparent, .. } = self.known();
+        let (Known { parent, user, .. }, traceparent) = (self.known(), self.traceparent().map(Text::from));
         let text = |id: Option<&EventId>| id.filter(&is_visible).map(EventId::to_string);
         let root = text(Some(self.root(id)));
         ShownCause { parent: text(parent.as_ref()), root, user, traceparent }
@@ -190,18 +217,33 @@ impl Event {
         };
         let shown = self.cause.shown_if(&self.id, is_visible);
         let user = self.poster().or(shown.user.filter(|_| confined_in.is_none()));
-        ShownCause { user, traceparent: self.traceparent(confined_in.is_some()).cloned(), ..shown }
+        let traceparent = self.trace_context(confined_in.is_some()).map(|(parent, _)| parent.into());
+        ShownCause { user, traceparent, ..shown }
     }
 
-    pub fn traceparent(&self, is_confined: bool) -> Option<&Text> {
+    pub fn trace_context(&self, is_confined: bool) -> Option<TraceContext<'_>> {
         let is_visible = !is_confined || matches!(self.source, Source::User { .. });
-        self.cause.traceparent().filter(|_| is_visible)
+        self.cause.trace_context().filter(|_| is_visible)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_tracestate_is_kept_in_whole_entries_and_only_beside_a_traceparent() {
+        let parent = "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01";
+        let long = format!("c={}", "x".repeat(510));
+        for (headers, kept) in [
+            (&["a=1 2, ,nothing", "b=\u{e9},b=2", &long][..], Some("a=1 2,b=2")),
+            (&[&long, "a=1"], Some(&long)),
+            (&[""], None),
+        ] {
+            assert_eq!(Cause::traced(parent).with_tracestate(headers).trace_context(), Some((parent, kept)));
+        }
+        assert_eq!(Cause::NONE.with_tracestate(&["a=1"]), Cause::NONE);
+    }
 
     #[test]
     fn only_a_valid_traceparent_is_kept() {

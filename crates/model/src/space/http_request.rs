@@ -73,13 +73,17 @@ impl HttpRequest {
         parts.filter_map(|part| if let MaybeSecret::Secret(name) = part { Some(name) } else { None })
     }
 
-    /// With that `traceparent` header, unless its program has given it one.
-    pub fn traced(&self, traceparent: Option<&Text>) -> Self {
-        const HEADER: &str = "traceparent";
-        let has_own = || self.headers.iter().any(|(name, _)| name.eq_ignore_ascii_case(HEADER));
+    /// With those headers, unless its program has given it a `traceparent`, or a `tracestate`, of its own.
+    pub fn traced(&self, context: Option<super::cause::TraceContext<'_>>) -> Self {
+        let lacks = |header| !self.headers.iter().any(|(name, _)| name.eq_ignore_ascii_case(header));
         let mut request = self.clone();
-        let added = traceparent.filter(|_| !has_own());
-        request.headers.extend(added.map(|value| (HEADER.into(), MaybeSecret::Plain(value.to_string()))));
+        if let Some((parent, state)) = context.filter(|_| lacks("traceparent")) {
+            let state = state.filter(|_| lacks("tracestate")).map(|state| ("tracestate", state));
+            let added = [("traceparent", parent)].into_iter().chain(state);
+            request
+                .headers
+                .extend(added.map(|(name, value)| (name.into(), MaybeSecret::Plain(value.into()))));
+        }
         request
     }
 

@@ -7,8 +7,8 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::{Registry, Unit};
 use tidewell_gateway::Latencies;
-use tidewell_model::trace::Fact;
-use tidewell_store::{HttpAnswer, HttpJob, HttpResult};
+use tidewell_model::trace::{Fact, Note};
+use tidewell_store::{HttpAnswer, HttpBody, HttpJob, HttpResult};
 
 use super::Traces;
 use super::ids::span_of;
@@ -48,8 +48,14 @@ impl Traces {
         metrics.under_way.inc();
         let answer = attempt(job).await;
         metrics.under_way.dec();
+        let is_spoilt = matches!(
+            *answer.result(),
+            HttpResult::Response { status: status @ ..400, body: HttpBody::CutOff(_) | HttpBody::Unusable(_), .. }
+                if answer.ticket.shows(status)
+        );
         let (status, result) = match *answer.result() {
             HttpResult::Unsent => return answer,
+            HttpResult::Response { status, .. } if is_spoilt => (Some(status), "no_answer"),
             HttpResult::Response { status, .. } => {
                 (Some(status), RESULTS[usize::from(status / 100).clamp(2, 5) - 2])
             }
@@ -62,7 +68,7 @@ impl Traces {
             attempt.status = status;
             metrics.repeats.inc_by((attempt.number > 1).into());
         }
-        self.note(step);
+        self.note_as(if is_spoilt { Note::Spoilt } else { Note::Step }, step);
         answer
     }
 
@@ -71,7 +77,7 @@ impl Traces {
         let (Some(exporter), cause) = (&self.exporter, step.cause()) else { return };
         let trace = exporter.sampler.trace_of(&step.id, &cause);
         for (name, value) in headers.iter_mut().filter(|_| trace.is_sampled) {
-            if name == "traceparent" && cause.traceparent().is_some_and(|clients| *clients == value.0) {
+            if name == "traceparent" && cause.traceparent().is_some_and(|clients| clients == value.0) {
                 value.0 = trace.header_for(span_of(step));
             }
         }

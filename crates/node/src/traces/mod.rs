@@ -1,6 +1,7 @@
 //! Traces: the node's ring of notes, which `tidewell trace` searches and the exporter follows.
 
 mod attempts;
+mod collector;
 mod export;
 mod ids;
 mod otlp;
@@ -18,6 +19,7 @@ use tidewell_model::trace::{Detail, Note, Notes, Step};
 use url::Url;
 
 use self::attempts::AttemptMetrics;
+use self::collector::Collector;
 use self::export::Exporter;
 use self::ids::Sampler;
 pub(crate) use self::ring::Ring;
@@ -37,9 +39,8 @@ pub struct TraceOptions {
     /// Exports spans and programs' log lines to this OpenTelemetry collector, over HTTP, as in http://collector:4318
     #[arg(long, value_name = "URL", value_parser = collector_url)]
     otlp: Option<Url>,
-    /// A header for the collector, with a percent-encoded value; repeat it
+    /// A header for the collector, with a percent-encoded value; repeat it. Those of OTEL_EXPORTER_OTLP_HEADERS are sent too
     #[arg(long = "otlp-header", value_name = "NAME=VALUE", value_delimiter = ',')]
-    #[arg(env = HEADERS_VARIABLE, hide_env_values = true)]
     otlp_headers: Vec<String>,
     /// The share of chains whose spans are exported, from 0 to 1. A post's `traceparent` decides for its own
     #[arg(long, value_name = "SHARE", default_value = "1", value_parser = share, requires = "otlp")]
@@ -75,10 +76,7 @@ impl TraceOptions {
         if let Some(url) = &self.otlp {
             flags.extend([("--otlp", url.to_string()), ("--trace-sample", self.trace_sample.to_string())]);
             // They inherit the variable, which no list of processes shows.
-            let inherited = std::env::var(HEADERS_VARIABLE).is_ok_and(|it| it == self.otlp_headers.join(","));
-            flags.extend(
-                self.otlp_headers.iter().filter(|_| !inherited).map(|it| ("--otlp-header", it.clone())),
-            );
+            flags.extend(self.otlp_headers.iter().map(|it| ("--otlp-header", it.clone())));
         }
         flags
     }
@@ -88,15 +86,21 @@ impl TraceOptions {
         self.trace_memory.map_or(usual, |size| size.as_u64()) as usize
     }
 
-    /// Its error quotes no value, since those are credentials.
+    /// An option replaces only the variable's header of its own name. Its error quotes no value, since those are credentials.
     fn headers(&self) -> anyhow::Result<http::HeaderMap> {
-        let parse = |text: &String| {
+        let parse = |text: &str| {
             let (name, value) = text.split_once('=')?;
             let value = Vec::from_iter(percent_encoding::percent_decode_str(value.trim()));
             Some((name.trim().parse::<HeaderName>().ok()?, HeaderValue::from_bytes(&value).ok()?))
         };
-        let headers = self.otlp_headers.iter().filter(|it| !it.trim().is_empty()).map(parse);
-        let headers = headers.collect::<Option<_>>();
+        let variable = std::env::var(HEADERS_VARIABLE).unwrap_or_default();
+        let all = variable.split(',').chain(self.otlp_headers.iter().map(String::as_str));
+        let headers =
+            all.filter(|it| !it.trim().is_empty()).try_fold(http::HeaderMap::new(), |mut headers, text| {
+                let (name, value) = parse(text)?;
+                headers.insert(name, value);
+                Some(headers)
+            });
         headers.ok_or_else(|| {
             anyhow::anyhow!("each --otlp-header, or part of OTEL_EXPORTER_OTLP_HEADERS, must be NAME=VALUE")
         })
@@ -127,8 +131,8 @@ impl Traces {
                 bytes as u64 >= LEAST_FOR_EXPORT.as_u64(),
                 "--otlp needs a --trace-memory of at least 1MiB"
             );
-            let sampler = Sampler(own.trace_sample);
-            Exporter::new((url, own.headers()?), sampler, info, ring.clone(), bytes / 2).map(Arc::new)
+            let (collector, sampler) = (Collector::new(url, own.headers()?)?, Sampler(own.trace_sample));
+            Ok(Arc::new(Exporter::new(&collector, sampler, info, ring.clone(), bytes / 2)))
         });
         let exporter = exporter.transpose()?;
         let detail = match (&exporter, bytes) {
@@ -156,12 +160,16 @@ impl Traces {
     }
 
     /// For one that has just ended.
-    pub fn note(&self, mut step: Step) {
+    pub fn note(&self, step: Step) {
+        self.note_as(Note::Step, step);
+    }
+
+    fn note_as(&self, kind: fn(Step) -> Note, mut step: Step) {
         // The test's time stands still during a post or an attempt.
         step.at = self.fake_time.as_ref().map_or(step.at, |time| time.wall());
         if self.detail != Detail::None {
             let mut notes = Notes::default();
-            notes.push(&Note::Step(step));
+            notes.push(&kind(step));
             self.keep(&[notes]);
         }
     }

@@ -15,7 +15,7 @@ use prost::Message;
 use serde::Serialize;
 use tidewell_model::cluster::NodeInfo;
 use tidewell_model::event::LogLevel;
-use tidewell_model::trace::{Author, Fact, Line, Step};
+use tidewell_model::trace::{Author, Fact, Line, Note, Step, TAG_OF_LINES};
 use tidewell_model::{EventErrorCode, Name, Tenant, UnixMs};
 
 use super::ids::{Sampler, span_of, span_of_run};
@@ -26,15 +26,28 @@ const RELEASE: &str = env!("CARGO_PKG_VERSION");
 /// Spans or log records.
 pub(super) trait Signal: Message + Sized + 'static {
     const NAME: &str;
+    /// That of all notes which make one, if they share it.
+    const TAG: Option<u32>;
+
+    fn of(sampler: Sampler, note: Note, at: UnixMs) -> Option<Self>;
 
     fn request(resource: Resource, items: Vec<Self>) -> Vec<u8>;
 
-    /// How many the collector has refused, by the body of its answer.
-    fn refused(answer: &[u8]) -> Option<i64>;
+    /// How many the collector has refused, and why, by the body of its answer.
+    fn refused(answer: &[u8]) -> Option<(i64, String)>;
 }
 
 impl Signal for Span {
     const NAME: &str = "traces";
+    const TAG: Option<u32> = None;
+
+    fn of(sampler: Sampler, note: Note, at: UnixMs) -> Option<Self> {
+        match note {
+            Note::Step(step) => span(sampler, &step, at, None),
+            Note::Spoilt(step) => span(sampler, &step, at, Some("broken_answer".into())),
+            Note::Line(_) => None,
+        }
+    }
 
     fn request(resource: Resource, spans: Vec<Self>) -> Vec<u8> {
         let scope_spans = vec![ScopeSpans { scope: Some(scope()), spans, ..Default::default() }];
@@ -42,13 +55,19 @@ impl Signal for Span {
         ExportTraceServiceRequest { resource_spans: vec![all] }.encode_to_vec()
     }
 
-    fn refused(answer: &[u8]) -> Option<i64> {
-        Some(ExportTraceServiceResponse::decode(answer).ok()?.partial_success?.rejected_spans)
+    fn refused(answer: &[u8]) -> Option<(i64, String)> {
+        let part = ExportTraceServiceResponse::decode(answer).ok()?.partial_success?;
+        Some((part.rejected_spans, part.error_message))
     }
 }
 
 impl Signal for LogRecord {
     const NAME: &str = "logs";
+    const TAG: Option<u32> = Some(TAG_OF_LINES);
+
+    fn of(sampler: Sampler, note: Note, at: UnixMs) -> Option<Self> {
+        if let Note::Line(line) = note { Some(log_record(sampler, line, at)) } else { None }
+    }
 
     fn request(resource: Resource, log_records: Vec<Self>) -> Vec<u8> {
         let scope_logs = vec![ScopeLogs { scope: Some(scope()), log_records, ..Default::default() }];
@@ -56,8 +75,9 @@ impl Signal for LogRecord {
         ExportLogsServiceRequest { resource_logs: vec![all] }.encode_to_vec()
     }
 
-    fn refused(answer: &[u8]) -> Option<i64> {
-        Some(ExportLogsServiceResponse::decode(answer).ok()?.partial_success?.rejected_log_records)
+    fn refused(answer: &[u8]) -> Option<(i64, String)> {
+        let part = ExportLogsServiceResponse::decode(answer).ok()?.partial_success?;
+        Some((part.rejected_log_records, part.error_message))
     }
 }
 
@@ -106,8 +126,9 @@ fn nanos(at: UnixMs) -> u64 {
     at.saturating_mul(1_000_000)
 }
 
-/// `None` for a step that is no span, or whose chain is not sampled.
-pub(super) fn span(sampler: Sampler, step: &Step, ended_at: UnixMs) -> Option<Span> {
+/// `None` for a step that is no span, or whose chain is not sampled. It gets only the kind of an error, since any
+/// message may quote a payload, a user or a URL.
+fn span(sampler: Sampler, step: &Step, ended_at: UnixMs, mut error: Option<String>) -> Option<Span> {
     let (verb, kind) = match step.fact {
         Fact::Posted => ("post", SpanKind::Server),
         Fact::Ran(_) => ("run", SpanKind::Consumer),
@@ -116,7 +137,7 @@ pub(super) fn span(sampler: Sampler, step: &Step, ended_at: UnixMs) -> Option<Sp
     };
     let cause = step.cause();
     let trace = Some(sampler.trace_of(&step.id, &cause)).filter(|it| it.is_sampled)?;
-    let (mut attributes, mut error) = (place(step.id.space(), step.tenant, &step.program), None);
+    let mut attributes = place(step.id.space(), step.tenant, &step.program);
     let name = if let Fact::Attempted(attempt) = &step.fact {
         let (method, host) = step.stream.split_once(' ').unwrap_or_default();
         attributes.extend([
@@ -128,9 +149,9 @@ pub(super) fn span(sampler: Sampler, step: &Step, ended_at: UnixMs) -> Option<Sp
         ]);
         attributes.extend(attempt.status.map(|status| number("http.response.status_code", status)));
         error = match attempt.status {
-            None => Some(("no_answer".into(), String::new())),
-            Some(status @ 400..) => Some((status.to_string(), String::new())),
-            Some(_) => None,
+            None => Some("no_answer".into()),
+            Some(status @ 400..) => Some(status.to_string()),
+            Some(_) => error,
         };
         format!("{verb} {}", step.stream)
     } else {
@@ -155,13 +176,13 @@ pub(super) fn span(sampler: Sampler, step: &Step, ended_at: UnixMs) -> Option<Sp
             Some((EventErrorCode::Rejected, _)) => {
                 attributes.push(attribute("tidewell.rejected", Value::BoolValue(true)))
             }
-            Some((code, message)) => error = Some((word(code), message.to_string())),
+            Some((code, _)) => error = Some(word(code)),
             None => {}
         }
     }
-    let status = error.map(|(kind, message)| {
+    let status = error.map(|kind| {
         attributes.push(text("error.type", kind));
-        Status { message, code: StatusCode::Error.into() }
+        Status { message: String::new(), code: StatusCode::Error.into() }
     });
     Some(Span {
         trace_id: trace.id.to_be_bytes().into(),
@@ -178,7 +199,7 @@ pub(super) fn span(sampler: Sampler, step: &Step, ended_at: UnixMs) -> Option<Sp
     })
 }
 
-pub(super) fn log_record(sampler: Sampler, line: Line, at: UnixMs) -> LogRecord {
+fn log_record(sampler: Sampler, line: Line, at: UnixMs) -> LogRecord {
     let severity = match line.line.level {
         LogLevel::Debug => SeverityNumber::Debug,
         LogLevel::Info => SeverityNumber::Info,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewell_model::event::EventId;
-use tidewell_model::trace::{MOST_STEPS, Note, Noted, Notes, Search, tag_of};
+use tidewell_model::trace::{MOST_STEPS, Note, Noted, Notes, Offspring, Search, tag_of};
 use tidewell_model::{Millis, NodeId, UnixMs};
 
 const CHUNK_BYTES: usize = 64 << 10;
@@ -111,21 +111,29 @@ impl Ring {
         (state.sealed.range(first..).cloned().collect(), state.open.numbers.end)
     }
 
-    /// It reads the whole ring, and gives one more than [`MOST_STEPS`] if there are that many.
     pub fn search(&self, Search { root, only, since }: &Search) -> Vec<Noted> {
+        self.steps(root, |noted| noted.at >= *since && only.as_ref().is_none_or(|id| *id == noted.step.id))
+    }
+
+    pub fn offspring(&self, Offspring { root, of }: &Offspring) -> Vec<Noted> {
+        self.steps(root, |Noted { step, .. }| {
+            of.contains(&step.id) || step.cause().parent().is_some_and(|parent| of.contains(parent))
+        })
+    }
+
+    /// It reads the whole ring, and gives one more than [`MOST_STEPS`] if there are that many.
+    fn steps(&self, root: &EventId, is_wanted: impl Fn(&Noted) -> bool) -> Vec<Noted> {
         let ((chunks, _), tag) = (self.chunks_from(0), Some(tag_of(root)));
         let notes = chunks.iter().flat_map(|chunk| chunk.notes(tag));
         let steps = notes.filter_map(|(at, note)| match note {
-            Note::Step(step) => {
+            Note::Step(step) | Note::Spoilt(step) => {
                 let at = if self.has_fake_time { step.judged_at() } else { at };
-                (at >= *since).then_some(Noted { node: self.node, at, step })
+                Some(Noted { node: self.node, at, step })
             }
             Note::Line(_) => None,
         });
-        let is_wanted = |Noted { step, .. }: &Noted| {
-            only.as_ref().is_none_or(|id| *id == step.id) && step.cause().root(&step.id) == root
-        };
-        steps.filter(is_wanted).take(MOST_STEPS + 1).collect()
+        let is_of_chain = |Noted { step, .. }: &Noted| step.cause().root(&step.id) == root;
+        steps.filter(is_wanted).filter(is_of_chain).take(MOST_STEPS + 1).collect()
     }
 }
 

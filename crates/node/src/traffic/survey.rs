@@ -52,9 +52,13 @@ impl Surveyor {
     }
 
     async fn own(&self, topic: &Topic) -> Findings {
-        let Topic::Steps(search) = topic.clone() else { return self.past.lock().findings(self.me) };
+        let search: Box<dyn FnOnce(&Ring) -> _ + Send> = match topic.clone() {
+            Topic::Traffic | Topic::TrafficAndTroubles => return self.past.lock().findings(self.me),
+            Topic::Steps(search) => Box::new(move |ring| ring.search(&search)),
+            Topic::Offspring(search) => Box::new(move |ring| ring.offspring(&search)),
+        };
         let ring = self.ring.clone().lock_owned().await;
-        let steps = spawn_blocking(move || ring.search(&search)).await.unwrap_or_default();
+        let steps = spawn_blocking(move || search(&ring)).await.unwrap_or_default();
         Findings { steps, ..Findings::default() }
     }
 
@@ -79,7 +83,7 @@ impl Surveyor {
 
     pub async fn survey(&self, topic: Topic, mut nodes: Vec<NodeId>) -> Survey {
         nodes.sort_unstable();
-        if matches!(topic, Topic::Steps(_)) || nodes.len() == 1 {
+        if matches!(topic, Topic::Steps(_) | Topic::Offspring(_)) || nodes.len() == 1 {
             return self.ask_all(&topic, &nodes).await;
         }
         let mut last = self.last.lock().await;

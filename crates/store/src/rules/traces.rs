@@ -9,8 +9,6 @@ use url::{Position, Url};
 use super::Edit;
 use crate::format::rows::PendingRequest;
 
-const MESSAGE_BYTES: usize = 1 << 10;
-
 impl<P> Edit<'_, P> {
     fn notes_steps(&self) -> bool {
         self.setting.detail >= Detail::Steps
@@ -29,11 +27,6 @@ impl<P> Edit<'_, P> {
     fn note_event(&mut self, event: &Event, fact: Fact) {
         let address = (&event.program, &*event.stream);
         self.note_step((event.id.clone(), &event.cause), address, event.accepted_at, fact);
-    }
-
-    fn noted_error(&self, code: EventErrorCode, message: &str) -> (EventErrorCode, Text) {
-        let bytes = if self.setting.detail == Detail::ForExport { MESSAGE_BYTES } else { 0 };
-        (code, message[..message.floor_char_boundary(bytes)].into())
     }
 
     /// A post's first attempt is found by its id, and a send has been noted by its source.
@@ -55,7 +48,7 @@ impl<P> Edit<'_, P> {
             attempt: event.attempt,
             judged_after: self.setting.now.wall.saturating_sub(accepted_at),
             spent,
-            error: outcome.as_ref().err().map(|error| self.noted_error(error.code, &error.message)),
+            error: outcome.as_ref().err().map(|error| (error.code, Text::default())),
         };
         let address = (&event.program, &*event.stream);
         self.note_step((event.id.clone(), &event.cause), address, accepted_at, Fact::Ran(run));
@@ -73,8 +66,8 @@ impl<P> Edit<'_, P> {
             place,
         };
         let (id, program, stream, fact) = match parcel {
-            Parcel::Bounce { place, attempt, letter, reason, .. } => {
-                let error = Some(self.noted_error(EventErrorCode::Undeliverable, reason));
+            Parcel::Bounce { place, attempt, letter, .. } => {
+                let error = Some((EventErrorCode::Undeliverable, Text::default()));
                 let run = Run { kind: Kind::Send, attempt: *attempt, judged_after: 0, spent: None, error };
                 (id(target, own, *place), &letter.program, &letter.stream, Fact::Ran(run))
             }

@@ -1,6 +1,7 @@
 //! All that an event has led to, with each hop's times. The nodes' notes give the chain, and outcomes fill their gaps.
 
 mod chain;
+mod search;
 mod turns;
 
 use std::collections::BTreeSet;
@@ -10,16 +11,15 @@ use futures_util::future::join_all;
 use serde_json::json;
 use tidewell_model::event::{EventId, EventStatus};
 use tidewell_model::request::Request;
-use tidewell_model::trace::{Detail, Fact, MOST_STEPS, Search, Step};
-use tidewell_model::traffic::{Findings, Topic};
+use tidewell_model::trace::{Detail, Fact, Step};
 use tidewell_model::version::SIXTH;
-use tidewell_model::{ApiError, Millis, Name};
+use tidewell_model::{Millis, Name};
 use tokio::time::{Instant, timeout};
 
 use self::chain::Chain;
 pub use self::turns::Turns;
 use super::events::event_status;
-use super::traffic::{names, survey};
+use super::traffic::names;
 use super::{Answer, Scope, name, ok};
 use crate::Gateway;
 use crate::auth::Right;
@@ -27,8 +27,6 @@ use crate::http::{bad_request, decode};
 
 /// A quicker post is noted only for export, since it would explain no delay.
 const SLOW_POST: Duration = Duration::from_millis(50);
-/// How far the clocks of a chain's nodes may be apart.
-const LEEWAY: Millis = 1_000;
 const MOST_HOPS: usize = 1_000;
 /// Each round can close one more link of a gap.
 const ROUNDS_OF_LOOKUPS: usize = 8;
@@ -66,22 +64,16 @@ pub async fn get(scope: &Scope<'_>, id: &str) -> Answer {
     let only = scope.claims.require_admin().is_err().then_some(&scope.space);
     let _turn = if let Some(space) = only { Some(gateway.trace_turns.wait(space).await?) } else { None };
 
-    let mut search = Search { root: first.cause.root(&id).clone(), only: None, since: 0 };
-    let mut found = find(gateway, &search).await?;
-    if found.steps.len() > MOST_STEPS && search.root != id {
-        let own = find(gateway, &Search { only: Some(id.clone()), ..search.clone() }).await?;
-        search.since = own.steps.iter().map(|it| it.at.saturating_sub(LEEWAY)).min().unwrap_or(0);
-        found = find(gateway, &search).await?;
-    }
-    let mut is_cut_short = found.steps.len() > MOST_STEPS;
-    let mut missed = BTreeSet::from_iter([found.traffic.silent, found.traffic.unasked].concat());
+    let root = first.cause.root(&id).clone();
+    let found = search::following(gateway, &root, &id).await?;
+    let (mut is_cut_short, mut missed) = (found.is_cut_short, BTreeSet::from_iter(found.missed));
     let mut chain = Chain::of(first, found.steps);
     _ = timeout(WAIT_FOR_LOOKUPS, fill_gaps(gateway, only, &mut chain)).await;
     // It may have finished between the search and its lookup. If so, its notes are there by now.
     if !is_cut_short && chain.lacks_a_finished_run() {
-        let found = find(gateway, &search).await?;
-        is_cut_short = found.steps.len() > MOST_STEPS;
-        missed.extend([found.traffic.silent, found.traffic.unasked].concat());
+        let found = search::following(gateway, &root, &id).await?;
+        is_cut_short = found.is_cut_short;
+        missed.extend(found.missed);
         chain.add_steps(found.steps);
     }
 
@@ -94,10 +86,6 @@ pub async fn get(scope: &Scope<'_>, id: &str) -> Answer {
 
 fn look_up(id: &EventId) -> Request {
     Request::Event { id: id.clone(), only_for: None, wait: 0 }
-}
-
-async fn find(gateway: &Gateway, search: &Search) -> Result<Findings, ApiError> {
-    Ok(survey(gateway, Topic::Steps(search.clone().into()), None).await?.findings)
 }
 
 async fn fill_gaps(gateway: &Gateway, only: Option<&Name>, chain: &mut Chain) {

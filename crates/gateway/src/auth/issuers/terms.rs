@@ -7,8 +7,9 @@ use tidewell_model::cluster::ClusterId;
 use tidewell_model::settings::{Setting, Topic};
 use tidewell_model::{ApiError, Name, Tenant};
 
-use super::jwt::Jwt;
+use super::discovery::Reading;
 use super::keys::Key;
+use super::said::Said;
 use super::template::Template;
 use crate::Backend;
 use crate::auth::{Claims, Rights};
@@ -31,6 +32,7 @@ impl Setting for Issuer {
 }
 
 /// Since which second a cluster has known the provider. A later token is younger than that cluster's restore.
+/// Tokens are dated by their provider, so its clock counts if that is ahead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Adoption {
     pub cluster: Option<ClusterId>,
@@ -38,12 +40,13 @@ pub struct Adoption {
 }
 
 impl Adoption {
-    pub fn now(backend: &dyn Backend) -> Result<Self, ApiError> {
+    pub fn now(backend: &dyn Backend, providers_clock: Option<Reading>) -> Result<Self, ApiError> {
         let now = backend.now();
         if now.is_unwitnessed || now.doubt.is_wide() {
             return Err(unavailable("this node is not sure of the time"));
         }
-        Ok(Self { cluster: backend.id_for_tokens(), second: now.wall / 1000 })
+        let second = providers_clock.map_or(0, |it| it.second_at(now.mono)).max(now.wall / 1000);
+        Ok(Self { cluster: backend.id_for_tokens(), second })
     }
 }
 
@@ -96,24 +99,29 @@ impl Terms {
     }
 
     /// For a token whose signature holds.
-    pub fn apply(&self, jwt: &Jwt<'_>) -> Result<Claims, String> {
-        let claim = |name: &str| jwt.text(name);
+    pub fn apply(&self, said: &Said) -> Result<Claims, String> {
+        let claim = |name: &str| said.text(name);
         let space = Name::new(&Template::parse(&self.space)?.name(claim)?).map_err(|error| error.message)?;
-        let user = Template::parse(&self.user)?.name(claim)?;
         let can = self.can.iter().map(|right| Template::parse(right)?.prefix(claim));
+        let user = self.user_of(said)?;
         let can = Rights::from_items(can.collect::<Result<Vec<_>, _>>()?.iter().map(String::as_str))?;
-        let expiry = jwt.get("exp")?.ok_or("it has no claim `exp`")?;
-        let claims = Claims::user(space, &user, can, 0)?.timed(expiry, jwt.get("nbf")?, jwt.get("iat")?);
-        // Providers write an attribute that is not set as one of these.
-        let tenant = match jwt.raw(TENANT_CLAIM).filter(|it| !matches!(it.get(), "null" | r#""""#)) {
-            Some(_) => {
-                jwt.text(TENANT_CLAIM)?.parse().map_err(|_| format!("`{TENANT_CLAIM}` is no number"))?
-            }
-            None if claims.is_issued_since(self.tenant_since) => self.tenant,
-            None => return Err("it is from before its issuer was given this tenant, so sign in again".into()),
-        };
-        let shown = BTreeMap::from_iter(self.claims.iter().filter_map(|name| Some((name, jwt.raw(name)?))));
+        let expiry = said.get("exp")?.ok_or("it has no claim `exp`")?;
+        let claims = Claims::user(space, &user, can, 0)?.timed(expiry, said.get("nbf")?);
+        let shown = BTreeMap::from_iter(self.claims.iter().filter_map(|name| Some((name, said.raw(name)?))));
         let shown = (!shown.is_empty()).then(|| serde_json::value::to_raw_value(&shown).expect("it is JSON"));
-        claims.for_tenant(tenant).showing(shown)
+        claims.issued_at(said.second_of_issue()).for_tenant(self.tenant_of(said)?).showing(shown)
+    }
+
+    pub fn user_of(&self, said: &Said) -> Result<String, String> {
+        Template::parse(&self.user)?.name(|name| said.text(name))
+    }
+
+    pub fn tenant_of(&self, said: &Said) -> Result<Tenant, String> {
+        // Providers write an attribute that is not set as one of these.
+        match said.raw(TENANT_CLAIM).filter(|it| !matches!(it.get(), "null" | r#""""#)) {
+            Some(_) => said.text(TENANT_CLAIM)?.parse().map_err(|_| format!("`{TENANT_CLAIM}` is no number")),
+            None if said.second_of_issue() >= self.tenant_since => Ok(self.tenant),
+            None => Err("it is from before its issuer was given this tenant, so sign in again".into()),
+        }
     }
 }

@@ -9,7 +9,7 @@ use tidewell_model::Text;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::lookout::Lookout;
-use super::{Adoption, Issuer, keys};
+use super::{Adoption, Issuer, Known, discovery};
 use crate::Gateway;
 use crate::api::settings;
 
@@ -58,25 +58,37 @@ async fn follow_provider(gateway: &Gateway, url: Text, lookout: Arc<Lookout>) {
     };
     let fetch = || async {
         let Some(before) = stored() else { return Ok(()) };
-        let keys = keys::fetch(&*gateway.backend, &url).await.inspect_err(|cause| {
+        let mut answer = discovery::fetch(&*gateway.backend, &url).await.inspect_err(|cause| {
             if lookout.error().is_none() {
                 tracing::warn!(%cause, "an identity provider gives no keys, so those that are stored stay in use");
             }
         })?;
-        if let Some(trusted) = issuers.known.write().by_url.get_mut(&url)
-            // Else another node has stored keys meanwhile, which may be newer.
-            && trusted.stored.as_ref().is_some_and(|now| now.keys == before.keys)
-        {
+        let (keys, Known { revision, by_url, .. }) =
+            (std::mem::take(&mut answer.keys), &mut *issuers.known.write());
+        let Some(trusted) = by_url.get_mut(&url) else { return Ok(()) };
+        // Else another node has stored keys meanwhile, which may be newer.
+        if trusted.stored.as_ref().is_some_and(|now| now.keys == before.keys) {
             trusted.newer_keys = (keys != before.keys).then_some(keys);
-            trusted.renew_vouchers();
+            trusted.renew_vouchers(*revision);
         }
+        if let Some(cause) =
+            answer.flaw.as_ref().filter(|_| trusted.answer.as_ref().is_none_or(|it| it.flaw.is_none()))
+        {
+            tracing::warn!(%cause, "an identity provider's tokens may be refused");
+        }
+        trusted.answer = Some(answer);
         Ok(())
     };
     let look = async {
         let mut period = Duration::ZERO;
         loop {
             lookout.look(period, fetch()).await;
-            period = if lookout.error().is_some() { PERIOD_AFTER_A_FAILURE } else { KEYS_PERIOD };
+            period = match lookout.error() {
+                // Tokens that it issues before it is adopted count as older than the restore.
+                Some(_) if stored().is_some_and(|it| is_foreign(gateway, &it)) => Duration::ZERO,
+                Some(_) => PERIOD_AFTER_A_FAILURE,
+                None => KEYS_PERIOD,
+            };
         }
     };
     let share = async {
@@ -88,7 +100,12 @@ async fn follow_provider(gateway: &Gateway, url: Text, lookout: Arc<Lookout>) {
     tokio::select! { () = look => {}, () = share => {} }
 }
 
-/// Stores newer keys for the nodes that may not reach the provider, and adopts a provider that has come from a backup.
+/// It has come from a backup.
+fn is_foreign(gateway: &Gateway, issuer: &Issuer) -> bool {
+    gateway.backend.id_for_tokens().is_some_and(|id| issuer.adoption.cluster != Some(id))
+}
+
+/// Stores newer keys for the nodes that may not reach the provider, and adopts a foreign one that has told its time.
 async fn share_news(gateway: &Gateway, url: &str, seen: Issuer) {
     let issuers = &gateway.tokens.issuers;
     let newer_keys = issuers
@@ -97,8 +114,9 @@ async fn share_news(gateway: &Gateway, url: &str, seen: Issuer) {
         .by_url
         .get(url)
         .and_then(|it| it.newer_keys.clone().filter(|_| it.stored.as_ref() == Some(&seen)));
-    let is_foreign = gateway.backend.id_for_tokens().is_some_and(|id| seen.adoption.cluster != Some(id));
-    let adoption = is_foreign.then(|| Adoption::now(&*gateway.backend).ok()).flatten();
+    let clock = issuers.known.read().by_url.get(url).and_then(|it| Some(it.answer.as_ref()?.clock));
+    let adoption =
+        clock.filter(|_| is_foreign(gateway, &seen)).and_then(|it| Adoption::now(&*gateway.backend, it).ok());
     if newer_keys.is_none() && adoption.is_none() {
         return;
     }

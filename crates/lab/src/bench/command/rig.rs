@@ -84,6 +84,7 @@ impl Args {
             executors: self.executors,
             flags: memory.chain(hosts).chain(injects.then(|| "--allow-faults".to_owned())).collect(),
             cores: self.server_cores.as_ref().map(Cores::list),
+            ..Default::default()
         })?;
         if self.own_cores
             || matches!(

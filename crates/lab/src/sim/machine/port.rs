@@ -5,8 +5,8 @@ use std::sync::Arc;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::Rng;
-use tidewell_gateway::{Backend, CompileError};
-use tidewell_model::cluster::{Answer, NodeInfo, Question};
+use tidewell_gateway::{Backend, CompileError, Fetched};
+use tidewell_model::cluster::{Answer, ClusterId, NodeInfo, Question};
 use tidewell_model::program::Code;
 use tidewell_model::{ApiError, BootId, ErrorCode, HashMap, Message, Millis, Name, NodeId, Now};
 use tidewell_node::cores::time::{Comparison, Note, Reading};
@@ -137,8 +137,19 @@ impl Backend for Port {
         Now { mono, ..self.reading().judged_by(self.time.lock().verdict()) }
     }
 
+    /// Beside a provider, half of the gateways are stuck with those that they began with.
     fn settings(&self) -> Arc<tidewell_model::settings::Settings> {
-        self.settings.lock().clone()
+        let is_frozen = self.world.provider.get().is_some() && self.boot.is_multiple_of(2);
+        if is_frozen { Arc::default() } else { self.settings.lock().clone() }
+    }
+
+    fn id_for_tokens(&self) -> Option<ClusterId> {
+        self.world.provider.get().map(|_| ClusterId::default())
+    }
+
+    fn fetch(&self, url: hyper::Uri) -> BoxFuture<'_, Result<Fetched, String>> {
+        let body = self.world.provider.get().map(|it| it.document(url.path()).to_string().into());
+        Box::pin(async { Ok(Fetched::Document { body: body.ok_or("there is no provider")?, date: None }) })
     }
 
     fn name_of(&self, node: NodeId) -> Option<Name> {

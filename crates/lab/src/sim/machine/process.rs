@@ -92,8 +92,11 @@ impl Process {
     pub async fn run(self, inputs: UnboundedReceiver<Input>, mut streams: UnboundedReceiver<DuplexStream>) {
         let serving =
             self.gateway.clone().serve_streams(stream::poll_fn(move |context| streams.poll_recv(context)));
+        let gateway = self.gateway.clone();
+        let following = self.port.world.provider.get().map(|_| gateway.follow_issuers().boxed_local());
+        let tasks = [serving.boxed_local(), self.drive(inputs).boxed_local()].into_iter().chain(following);
         // Each is polled only when it has been woken itself.
-        FuturesUnordered::from_iter([serving.boxed_local(), self.drive(inputs).boxed_local()]).next().await;
+        FuturesUnordered::from_iter(tasks).next().await;
     }
 
     /// Ends when the process does.

@@ -6,6 +6,7 @@ pub mod fault_kinds;
 mod handshakes;
 pub mod hosts;
 pub mod knobs;
+pub mod provider;
 mod sizes;
 pub mod stamps;
 pub mod trap;
@@ -103,6 +104,8 @@ pub struct World {
     pub outside: OnceLock<Outside>,
     /// It gets all requests in its place.
     pub api: OnceLock<Arc<Api>>,
+    /// Only if it is set before they start do gateways follow their identity providers.
+    pub provider: OnceLock<provider::Provider>,
 }
 
 impl World {
@@ -115,6 +118,7 @@ impl World {
             trap_sprung: Notify::new(),
             outside: OnceLock::new(),
             api: OnceLock::new(),
+            provider: OnceLock::new(),
         })
     }
 

@@ -221,7 +221,7 @@ impl Edit<'_, part::Waves> {
                 self.requests().add_request(
                     id,
                     sender.clone(),
-                    request.traced(cause.traceparent(request.is_confined)),
+                    request.traced(cause.trace_context(request.is_confined)),
                     cause.hops.through_send(),
                     cause.as_cause(),
                     1,

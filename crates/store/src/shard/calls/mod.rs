@@ -9,6 +9,7 @@ use tidewell_model::era::Era;
 use tidewell_model::event::{EventId, EventStatus};
 use tidewell_model::message::{Issued, ReadJob};
 use tidewell_model::request::{Guard, InjectedFault, Refusal, Request, Response, Selection, SpaceStatus};
+use tidewell_model::settings::Topic;
 use tidewell_model::{ApiError, ErrorCode, Millis, Name, Seq, SpaceHash, Text, mark};
 
 use super::{Shard, report};
@@ -47,6 +48,11 @@ impl Shard {
         request: Request,
         issued: Option<Issued>,
     ) {
+        if issued.and_then(Issued::revision).is_some_and(|revision| revision < self.settings.revision) {
+            let newer = Refusal::NewerIssuers(self.settings.only(Topic::Issuers).into());
+            return context.out.held.push(asker.reply(Err(newer)));
+        }
+        let issued = issued.map(Issued::without_revision);
         let is_for_running_ahead =
             request.lease().is_some_and(|(epoch, _)| epoch.leadership == self.leadership)
                 && matches!(request, Request::Wave(_) | Request::TakeTurn { .. } | Request::Release { .. });
