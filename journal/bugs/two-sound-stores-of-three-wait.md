@@ -28,8 +28,10 @@ The model first lost a write under today's rules, since its recovery copied a lo
 **Fix.** `cluster resume` now ends the wait. Every commit needed two copies, so if only one member is named and all other stores answer, the best running log has them all. It takes the group over, and fences B.
 
 Among five stores, B can die just as A's replacement has been added. `resume` took that empty learner for a lost disk, and refused in 3 of 18 runs of a new test. A voter that has kept running now says whether its log proposes a third voter, and if not, learners do not matter.
-If that voter has restarted too, the command still refuses.
+That was not enough. If A wakes just before B dies, B proposes it as a voter, and `resume` again refused beside four sound stores. A fresh `make test` on a busy machine met that, and a script that stalls the learner showed it every time.
+From version 7, each copy lists the voters that its log proposes. Every later layout was committed by a quorum that included a survivor, so a learner that no log lists has never voted. That also serves a voter that has restarted, and needs no wait.
+Taking only S's list would have needed no new message, and is wrong: B and A can have promoted the learner without S.
 
 **Cost.** The seqs leap, as after any takeover.
 
-**Tests.** `an_empty_learner_keeps_…`, `one_of_two_voters_names_…`, `a_working_control_group_names_…`, `resuming_ends_the_wait_of_a_store_that_…`, `resuming_after_a_loss_of_power_needs_only_one_of_two_voters`, `known_issue_a_demoted_copy_and_one_of_two_voters_wait_for_the_operator`.
+**Tests.** `one_of_two_voters_resumes_without_an_empty_learner_…`, `an_empty_learner_keeps_…`, `one_of_two_voters_names_…`, `a_working_control_group_names_…`, `resuming_ends_the_wait_of_a_store_that_…`, `resuming_after_a_loss_of_power_needs_only_one_of_two_voters`, `known_issue_a_demoted_copy_and_one_of_two_voters_wait_for_the_operator`.

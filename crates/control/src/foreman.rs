@@ -94,6 +94,11 @@ impl Foreman {
                 None
             }
             ToForeman::Survey => Some(Directive::Reply(Box::new(ToMember::Holdings(holdings()).into()))),
+            ToForeman::SurveyProposals => {
+                let all = holdings().into_iter().map(|mut copy| (copy.proposals.take(), copy));
+                let answer = ToMember::HoldingsAndProposals(all.map(|(it, copy)| (copy, it)).collect());
+                Some(Directive::Reply(Box::new(answer.into())))
+            }
             ToForeman::Absent(stores) => Some(Directive::Absent(stores)),
             ToForeman::Census(census) => Some(Directive::Census(census)),
             ToForeman::TakeOver(bequest @ Bequest { group, generation, .. }) => {

@@ -117,6 +117,8 @@ pub(crate) enum ToMember {
         status: ClusterStatus,
         cut_links: Vec<Vec<NodeId>>,
     },
+    /// From version 7, for `SurveyProposals`.
+    HoldingsAndProposals(Vec<(Holding, Option<Proposals>)>),
 }
 
 /// A node that has no map.
@@ -261,6 +263,8 @@ pub(crate) enum ToForeman {
     },
     /// The same, once the fences for it are saved.
     BeginAgain(Route),
+    /// From version 7: a `Survey` that asks for [`Holding::proposals`] too.
+    SurveyProposals,
 }
 
 /// What one survivor is to take over.
@@ -471,7 +475,13 @@ pub struct Holding {
     /// It has not started empty, and is not known to have forgotten anything.
     pub seems_sound: bool,
     pub boot: BootId,
+    /// `None` if the store was not asked for them.
+    #[serde(skip)]
+    pub proposals: Option<Proposals>,
 }
+
+/// The generation and the voters of each layout that a copy has logged, and not applied.
+pub type Proposals = Vec<(u64, Vec<NodeId>)>;
 
 pub(crate) fn decode<'a, T: Deserialize<'a>>(from: NodeId, bytes: &'a [u8]) -> Option<T> {
     wire::understood(from, wire::whole(bytes))

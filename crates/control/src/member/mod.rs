@@ -35,7 +35,7 @@ use self::whereabouts::Whereabouts;
 use crate::atlas::Atlas;
 use crate::badge::Badge;
 use crate::pace::SMALL_CLUSTER;
-use crate::protocol::{Activity, ToController, ToMember, Unmapped};
+use crate::protocol::{Activity, Holding, ToController, ToMember, Unmapped};
 use crate::salvage::{Remedy, Salvage};
 use crate::tree;
 
@@ -304,6 +304,10 @@ impl Member {
                 self.survey(Salvage::for_advice(now, number, &question, stores));
             }
             ToMember::Holdings(holdings) => self.surveyed(from, holdings),
+            ToMember::HoldingsAndProposals(all) => {
+                let holdings = all.into_iter().map(|(copy, proposals)| Holding { proposals, ..copy });
+                self.surveyed(from, holdings.collect())
+            }
             ToMember::ShowMap { since } => self.send(from, ToMember::Shown(self.atlas.news_for(since))),
             ToMember::Shown(news) => self.shown_map(from, news),
             ToMember::Answer { number, answer } => self.actions.push(MemberAction::Answer { number, answer }),

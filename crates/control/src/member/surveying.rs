@@ -4,14 +4,21 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::Rng;
 use tidewell_model::cluster::{Answer, NodeInfo};
+use tidewell_model::version::SEVENTH;
 use tidewell_model::{ApiError, Millis, NodeId};
 
 use super::{Member, MemberAction};
-use crate::atlas::Delta;
+use crate::atlas::{Atlas, Delta};
 use crate::fence::Ground;
 use crate::pace::SMALL_CLUSTER;
 use crate::protocol::{Holding, ToForeman, ToMember};
 use crate::salvage::{Remedy, Salvage};
+
+fn survey_of(store: NodeId, atlas: &Atlas) -> MemberAction {
+    let survey =
+        if atlas.cluster_version() >= SEVENTH { ToForeman::SurveyProposals } else { ToForeman::Survey };
+    MemberAction::Send(store, survey.into())
+}
 
 impl Member {
     /// A question that is asked again joins the survey under way, and repeats its requests.
@@ -28,7 +35,7 @@ impl Member {
             _ => new,
         };
         salvage.hearsay.extend(self.whereabouts.callers().map(|info| (info.id(), info.clone())));
-        let requests = salvage.to_ask(&self.atlas).map(|to| MemberAction::Send(to, ToForeman::Survey.into()));
+        let requests = salvage.to_ask(&self.atlas).map(|to| survey_of(to, &self.atlas));
         self.actions.extend(requests);
         let executors = self.atlas.nodes().filter(|(info, _)| !info.role.stores()).map(|(info, _)| info.id());
         for executor in Vec::from_iter(executors.take(SMALL_CLUSTER).filter(|it| !salvage.shown.contains(it)))
@@ -70,8 +77,7 @@ impl Member {
             let store = info.id();
             let is_mapped = self.atlas.node(store).is_some() || self.atlas.is_retired(store);
             if !is_mapped && salvage.hearsay.insert(store, info.clone()).is_none() {
-                self.actions
-                    .extend([MemberAction::Meet(info), MemberAction::Send(store, ToForeman::Survey.into())]);
+                self.actions.extend([MemberAction::Meet(info), survey_of(store, &self.atlas)]);
             }
         }
     }

@@ -322,6 +322,7 @@ pub(crate) mod tests {
             awaited: Vec::new(),
             seems_sound: true,
             boot: 1,
+            proposals: None,
         }
     }
 
@@ -386,6 +387,30 @@ pub(crate) mod tests {
         };
         assert!(resumes(false, &[1]));
         assert!(!resumes(false, &[1, 2]) && !resumes(true, &[1]) && !resumes(false, &[]));
+    }
+
+    #[test]
+    fn one_of_two_voters_resumes_without_an_empty_learner_unless_some_log_proposes_it() {
+        let resumes = |by_voter: &[(u64, usize)], by_woken: &[(u64, usize)]| {
+            let (atlas, ids) = (crate::genesis::lay_out(&stores()[..3], None), stores().map(|it| it.id()));
+            let mut salvage = Salvage::new(0, 1, &[store("b").name], Remedy::Resume, true);
+            let control = Route { shard: CONTROL_GROUP, ..atlas.routes().next().unwrap().clone() };
+            for (store, proposed) in [(ids[0], by_voter), (ids[2], by_woken)] {
+                let copy = |route: &Route| Holding {
+                    route: Route { replicas: ids[..4].to_vec(), generation: 5, ..route.clone() },
+                    voters: ids[..2].to_vec(),
+                    proposals: Some(proposed.iter().map(|&(at, it)| (at, vec![ids[1], ids[it]])).collect()),
+                    ..copy_of(route)
+                };
+                salvage.hear(store, atlas.routes().chain([&control]).map(copy).collect());
+            }
+            salvage.hear(ids[3], Vec::new());
+            salvage.shown.extend(ids);
+            salvage.try_resumption(&atlas, &mut BTreeMap::new(), &mut BTreeSet::new()).is_ok()
+        };
+        assert!(resumes(&[], &[]) && resumes(&[(6, 2)], &[(6, 2)]));
+        assert!(resumes(&[(6, 2)], &[(4, 3)]), "a later layout has replaced that one");
+        assert!(!resumes(&[(6, 3)], &[]) && !resumes(&[(6, 2)], &[(6, 2), (7, 3)]));
     }
 
     #[test]

@@ -82,15 +82,7 @@ impl Salvage {
         };
         let survivors = Vec::from_iter(voters.iter().copied().filter(|voter| !self.lost.contains(voter)));
         let is_majority = survivors.len() > voters.len() / 2;
-        // A voter that takes part, and waits for only one other, knows that no learner has got a vote.
-        let has_every_commit = |copy: &Holding| {
-            copy.route.shard == group
-                && copy.voters == *voters
-                && !copy.is_recovering
-                && copy.awaited.len() == 1
-        };
-        let are_voters_known = is_majority || self.holdings.values().flatten().any(has_every_commit);
-        let needed = if are_voters_known { voters } else { &route.replicas };
+        let needed = if is_majority { voters.clone() } else { self.possible_voters(route, voters) };
         for survivor in needed.iter().filter(|it| !self.lost.contains(it)) {
             let name = names(atlas, &[*survivor]).join("");
             let Some(holdings) = self.holdings.get(survivor) else {
@@ -115,6 +107,28 @@ impl Salvage {
         match self.silent(atlas).first() {
             Some(name) => Err(format!("{name} does not answer either")),
             None => Ok(survivors),
+        }
+    }
+
+    /// Each later layout was committed by a quorum of the one before, and so is in a survivor's log. A learner that no
+    /// log proposes has therefore never voted, and may as well be empty.
+    fn possible_voters(&self, route: &Route, voters: &[NodeId]) -> Vec<NodeId> {
+        let copies = || self.holdings.values().flatten().filter(|copy| covers(&copy.route, route));
+        // Before version 7, only a voter that takes part and waits for just one other knows as much.
+        let has_every_commit = |copy: &Holding| {
+            copy.route.shard == route.shard
+                && copy.voters == voters
+                && !copy.is_recovering
+                && copy.awaited.len() == 1
+        };
+        match copies().map(|copy| copy.proposals.as_ref()).collect::<Option<Vec<_>>>() {
+            Some(all) => {
+                let later =
+                    all.into_iter().flatten().filter(|(generation, _)| *generation > route.generation);
+                later.flat_map(|(_, voters)| voters).chain(voters).copied().collect()
+            }
+            None if copies().any(has_every_commit) => voters.to_vec(),
+            None => route.replicas.clone(),
         }
     }
 }

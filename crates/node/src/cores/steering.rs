@@ -170,6 +170,7 @@ impl Steering {
                 awaited,
                 seems_sound,
                 boot,
+                proposals: Some(groups.proposed_voters(group)),
             })
         };
         let holdings =

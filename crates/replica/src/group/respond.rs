@@ -45,7 +45,7 @@ impl<T> Group<T> {
         self.send_answer(context, from, probe.nonce);
     }
 
-    pub(super) fn proposed_layouts(&self) -> impl Iterator<Item = Layout> {
+    pub fn proposed_layouts(&self) -> impl Iterator<Item = Layout> {
         self.log().layouts_after(self.record.applied.index).map(|(_, layout)| layout)
     }
 

@@ -241,6 +241,12 @@ impl<E: Engine, T> Replicas<E, T> {
         self.groups.get(&group).map(|group| group.awaited(&self.context)).unwrap_or_default()
     }
 
+    /// The generation and the voters of each layout that this node's copy has logged, and not applied.
+    pub fn proposed_voters(&self, group: ShardId) -> Vec<(u64, Vec<NodeId>)> {
+        let layouts = self.groups.get(&group).into_iter().flat_map(|group| group.proposed_layouts());
+        layouts.map(|layout| (layout.generation, layout.voters().collect())).collect()
+    }
+
     /// The operator attests that the disk of the start `boot` was not restored, so its copies recover without
     /// `nodes`, unless they started empty or are known to have forgotten something. Those nodes must be fenced.
     pub fn do_without(&mut self, boot: BootId, nodes: &[NodeId]) {

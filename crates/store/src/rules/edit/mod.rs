@@ -36,7 +36,6 @@ pub struct Setting<'a> {
     /// No row may be written in a later format.
     pub version: tidewell_model::version::Version,
     pub leadership: Leadership,
-    pub led_for: Millis,
     pub era: Era,
     /// When the cluster was restored from a backup, or 0.
     pub restored_at: tidewell_model::UnixMs,

@@ -108,7 +108,6 @@ impl Shard {
             age: self.age(now),
             version: self.version,
             leadership: self.leadership,
-            led_for: now.mono.saturating_sub(self.standing.opened_at()),
             era: Era::of(context.route.generation),
             restored_at: beginnings.restored_at,
             given_up_at: beginnings.given_up_at,
