@@ -35,7 +35,7 @@ leaves it stuck and fails its readers, and a reader's footprint has the prefix, 
 - **New code mends the rows in place**, by one scan over documents and old entries together. Generations of rows would need
   a second way to delete the old ones. The same scan empties a removed index. The code's hash is in a row, so a new config
   rebuilds nothing. Whether `key` itself has changed cannot be told, since it may call anything in its module.
-- **A handler's own writes** get their entries from a private job, kept by document and value. Keeping only the changed rows
+- **A handler's own writes** get their entries from a private job, kept by document and [digest](own-writes-in-indexes.md). Keeping only the changed rows
   would not do: a blocked run that is cheap is dropped and starts again, and would then block at the same place for ever.
 - **Writers give way only at the end.** A batch watches the whole prefix only once it is the last, or someone waits. Then three
   losses shield it, like any derived value. During a scan nothing is held up.

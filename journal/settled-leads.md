@@ -74,7 +74,7 @@ Testers of 0.4.0 and of its fixes named these beside the bugs that they showed. 
 | Reads of derived values take no turn | Not shown | 600 at once, of 27 MB each, kept nodes within their allowance | Run |
 | Each build's first page is not counted | Not shown | 4,000 builds over 1,000 small documents took 509 of 984 MiB | Run |
 | Each space keeps its programs' first events | Not shown | 9,600 events of 250 KB in 170 spaces with slow loads took 812 of 984 MiB | Run |
-| A handler's own writes are indexed without a bound | Not shown | 10,000 with 256 long keys each failed at the CPU limit, within 131 MiB | Run |
+| A handler's own writes are indexed without a bound | [Shown later](own-writes-in-indexes.md) | 10,000 with 256 long keys each failed at the CPU limit, within 131 MiB | Run |
 | An index's rows outgrow a wave | Not shown | 153,600 of the longest keys, under long names, were built | Run |
 | Admission does not weigh effects' and results' bytes | Not shown | Beside 150 runs of 6 MB each, neighbours waited 40 ms | Run |
 | Floods of large deletions delay neighbours for seconds | Not shown | Beside 13,000 commits of 1,300 absent ids each, they waited 0.4 s | Run |

@@ -87,6 +87,12 @@ impl Delta {
     }
 }
 
+impl Size for Delta {
+    fn size(&self) -> usize {
+        size_of_val(&*self.sum.0)
+    }
+}
+
 /// What the new entries of different documents do to the rows.
 #[derive(Default)]
 pub struct Changes {

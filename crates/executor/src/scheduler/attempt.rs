@@ -5,17 +5,26 @@ use std::time::Duration;
 
 use tidewell_model::bounds::CpuMs;
 use tidewell_model::ids::INDEX_ROWS;
-use tidewell_model::wave::{DerivedValue, IdRange};
+use tidewell_model::wave::DerivedValue;
 use tidewell_model::{DocId, EventError, EventErrorCode, HashMap, HashSet, Json, limits};
 
+use super::own_entries::OwnEntries;
 use crate::cache::Edges;
 use crate::cache::span::{Span, SpanSet};
 use crate::cache::{Cache, CellIx, JobId};
 use crate::footprint::Footprint;
 use crate::footprint::Programs;
+use crate::index::rows::{Changes, Delta};
 use crate::rare::Rare;
 use crate::rare::has_a_blank;
-use crate::size::Size;
+use crate::size::{MIB, Size};
+
+/// What an item takes in a table, beside its texts.
+pub const KEPT_ITEM_BYTES: usize = 128;
+/// What changing a row of an index counts for. The core cannot tell the time.
+const CPU_PER_ROW: Duration = Duration::from_micros(1);
+
+pub type Writes = BTreeMap<DocId, Option<Json>>;
 
 /// What a job has read and written since it last started from nothing. All of it is still true of the
 /// view, so a run that was dropped for lack of room does the same again, and the attempt goes on.
@@ -25,9 +34,11 @@ pub struct Attempt {
     pub programs: Programs,
     pub value_bytes: usize,
     pub id_bytes: usize,
+    /// What it takes to remember the reads, without their values.
+    pub edge_bytes: usize,
     /// The cells that are in `value_bytes`, from the first listing on. Until then they are those of `reads`.
     pub counted: Option<HashSet<CellIx>>,
-    pub writes: BTreeMap<DocId, Option<Json>>,
+    pub writes: Writes,
     pub write_count: u32,
     /// Where listings over those writes have found no document, so that the next need not pass the same deletions.
     pub found_empty: Rare<SpanSet>,
@@ -72,16 +83,27 @@ impl Attempt {
 
     /// The limit that it has gone over, if any.
     pub fn exceeded(&self, stores_inputs: bool) -> Option<EventError> {
-        let private_cpu = self.overlay.as_ref().map_or(0, |overlay| overlay.cpu.as_millis());
-        if private_cpu > self.cpu_ms.get().into() {
+        let own_rows = self.indexing.as_deref().filter(|_| self.write_count > 0);
+        let private_cpu = self.overlay.as_ref().map_or(Duration::ZERO, |overlay| overlay.cpu)
+            + own_rows.map_or(Duration::ZERO, Indexing::cpu);
+        if private_cpu.as_millis() > self.cpu_ms.get().into() {
             let message = format!(
                 "the run exceeded its limit of {} ms of CPU time for derived values and indexes over its own writes",
                 self.cpu_ms.get()
             );
             return Some(EventError::new(EventErrorCode::LimitExceeded, message));
         }
+        if own_rows.is_some_and(|it| it.bytes() > limits::RUN_MEMORY_BYTES) {
+            let message = format!(
+                "the run exceeded its limit of {} MiB of memory for indexes over its own writes",
+                limits::RUN_MEMORY_BYTES / MIB
+            );
+            return Some(EventError::new(EventErrorCode::LimitExceeded, message));
+        }
         let limit = if self.value_bytes > limits::RUN_READ_BYTES {
             format!("{} bytes of values", limits::RUN_READ_BYTES)
+        } else if self.edge_bytes > limits::RUN_READ_BYTES {
+            format!("{} bytes of ids and ranges", limits::RUN_READ_BYTES)
         } else if stores_inputs && self.id_bytes > limits::DERIVED_INPUT_BYTES {
             format!("{} bytes of ids for a derived value", limits::DERIVED_INPUT_BYTES)
         } else {
@@ -114,38 +136,61 @@ pub struct Overlay {
 /// The part of an attempt that is about indexes.
 #[derive(Default)]
 pub struct Indexing {
-    /// What an index's functions have made of a document's value. A run that starts again needs them again.
-    pub entries: HashMap<(CellIx, DocId, Json), Option<Json>>,
-    /// The rows that the attempt has changed.
+    /// The rows that the attempt has changed, apart from totals.
     pub rows: BTreeMap<DocId, Option<Json>>,
     /// Where listings over those have found none.
     pub found_empty: SpanSet,
-    /// For each index that it has read, its prefix, and the own writes that those rows do not show yet.
-    pub unseen: BTreeMap<CellIx, (IdRange, BTreeSet<DocId>)>,
+    /// How it has changed the totals. A shared one is loaded only when it is wanted.
+    pub deltas: BTreeMap<DocId, Delta>,
+    /// Of both.
+    row_bytes: usize,
+    changes: u32,
+    /// A handler's.
+    pub own: OwnEntries,
+    /// An index's own job has these.
     pub batch: Option<IndexBatch>,
+    pub batch_entries: HashMap<DocId, Option<Json>>,
 }
 
 impl Indexing {
-    pub fn on_write(&mut self, id: &DocId) {
-        let covering = self.unseen.values_mut().filter(|(range, _)| range.contains(id));
-        covering.for_each(|(_, ids)| _ = ids.insert(id.clone()));
-    }
-
-    pub(super) fn change_row(&mut self, id: DocId, row: Option<Json>) {
-        if row.is_some() {
-            self.found_empty.remove(&id);
+    pub(super) fn apply(&mut self, changes: Changes) {
+        self.changes = self.changes.saturating_add((changes.rows.len() + changes.deltas.len()) as u32);
+        for (id, row) in changes.rows {
+            if row.is_some() {
+                self.found_empty.remove(&id);
+            }
+            let place_bytes = KEPT_ITEM_BYTES + id.size();
+            self.row_bytes += place_bytes + row.size();
+            self.row_bytes -= self.rows.insert(id, row).map_or(0, |old| place_bytes + old.size());
         }
-        self.rows.insert(id, row);
+        for (id, delta) in changes.deltas {
+            let sum = self.deltas.entry(id).or_insert_with_key(|id| {
+                self.row_bytes += KEPT_ITEM_BYTES + id.size();
+                Delta::default()
+            });
+            self.row_bytes -= sum.size();
+            sum.absorb(&delta);
+            self.row_bytes += sum.size();
+        }
     }
 
-    pub fn forget_writes(&mut self) {
-        (self.rows, self.found_empty, self.unseen) = Default::default();
+    fn forget_writes(&mut self) {
+        (self.rows, self.found_empty, self.deltas, self.row_bytes, self.changes) = Default::default();
+        self.own.forget_writes();
     }
 
-    /// `None` if it has yet to be made.
-    pub fn entry(&self, index: CellIx, (id, value): &(DocId, Option<Json>)) -> Option<(DocId, Option<Json>)> {
-        let Some(value) = value else { return Some((id.clone(), None)) };
-        Some((id.clone(), self.entries.get(&(index, id.clone(), value.clone()))?.clone()))
+    fn bytes(&self) -> usize {
+        self.row_bytes + self.own.bytes()
+    }
+
+    fn cpu(&self) -> Duration {
+        CPU_PER_ROW * self.changes
+    }
+
+    /// Of a document in the batch. `None` if it has yet to be made.
+    pub fn batch_entry(&self, (id, value): &(DocId, Option<Json>)) -> Option<(DocId, Option<Json>)> {
+        let entry = if value.is_some() { self.batch_entries.get(id)?.clone() } else { None };
+        Some((id.clone(), entry))
     }
 }
 

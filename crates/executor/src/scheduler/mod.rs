@@ -16,6 +16,7 @@ mod life;
 pub mod long;
 mod neighbours;
 mod next;
+mod own_entries;
 mod pace;
 mod patron;
 pub mod query;

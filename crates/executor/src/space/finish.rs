@@ -1,13 +1,11 @@
 //! The end of a run: a handler's goes into the journal, a derived value's into the graph, and a query's to its asker.
 
-use std::collections::BTreeMap;
-
 use smallvec::SmallVec;
 use tidewell_model::event::Event;
 use tidewell_model::hops::Hops;
 use tidewell_model::run::RunOutput;
 use tidewell_model::wave::{Handled, Lack};
-use tidewell_model::{DocId, EventError, EventErrorCode, Json};
+use tidewell_model::{EventError, EventErrorCode};
 
 use super::Space;
 use crate::cache::{CellIx, JobId};
@@ -15,6 +13,7 @@ use crate::commit::causes::Causes;
 use crate::commit::journal::Run;
 use crate::context::Context;
 use crate::footprint::Footprint;
+use crate::scheduler::attempt::Writes;
 use crate::scheduler::job::Task;
 use crate::scheduler::resting::rest_after;
 use crate::scheduler::seeds::seed_to_keep;
@@ -22,8 +21,6 @@ use crate::scheduler::shields::Cause;
 use crate::size::Size;
 
 const CELLS_IN_A_TRAIL: usize = 6;
-
-type Writes = BTreeMap<DocId, Option<Json>>;
 
 pub(super) fn failed(error: EventError) -> RunOutput {
     RunOutput { outcome: Err(Box::new(error)), effects: Vec::new(), logs: Vec::new() }

@@ -44,6 +44,14 @@ pub enum Progress {
     Preempted,
 }
 
+/// A read that takes several slices keeps its run's place, as the run's own code would.
+fn preempted_if_short_of_time<P>(step: Step<P>, lacks: &Lacks) -> Step<P> {
+    match step {
+        Step::Blocked(paused) if lacks.time => Step::Preempted(paused),
+        step => step,
+    }
+}
+
 impl Space {
     pub(super) fn step_job<R: Runner>(
         &mut self,
@@ -251,8 +259,8 @@ impl Space {
         step: Step<R::Paused>,
         lacks: Lacks,
     ) -> Progress {
-        match step {
-            Step::Finished(_) => return self.after_run(cx, engine, id, step, lacks),
+        match preempted_if_short_of_time(step, &lacks) {
+            step @ Step::Finished(_) => return self.after_run(cx, engine, id, step, lacks),
             Step::Blocked(_) => self.on_blocked(cx, id, lacks),
             Step::Preempted(_) => {
                 self.scheduler[id].count_slice();
@@ -314,6 +322,7 @@ impl Space {
         step: Step<R::Paused>,
         lacks: Lacks,
     ) -> Progress {
+        let step = preempted_if_short_of_time(step, &lacks);
         if !matches!(step, Step::Finished(_)) {
             self.scheduler[id].on_run_stopped(engine.runner.last_run_cpu());
         }

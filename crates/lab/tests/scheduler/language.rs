@@ -45,6 +45,7 @@ pub enum Op {
     Follow(&'static str),
     IfEven(Vec<Op>),
     Set(DocId),
+    SetTo(DocId, u64),
     Delete(DocId),
     /// Of the document whose change has fired the trigger.
     GetChanged,
@@ -266,6 +267,7 @@ impl Machine<'_> {
             Op::IfEven(ops) if self.number.is_multiple_of(2) => self.run(ops, run)?,
             Op::IfEven(_) => {}
             Op::Set(doc) => run.write(doc.clone(), Some(padded(self.number, self.pad))),
+            Op::SetTo(doc, number) => run.write(doc.clone(), Some(Json::of(number))),
             Op::Delete(doc) => run.write(doc.clone(), None),
             Op::GetChanged => self.step(&Op::Get(self.changed()), run)?,
             Op::SetChanged => self.step(&Op::Set(self.changed()), run)?,

@@ -25,6 +25,7 @@ mod memory;
 mod metered;
 mod oracle;
 mod outbox;
+mod own_writes;
 mod pacing;
 mod queries;
 mod random;

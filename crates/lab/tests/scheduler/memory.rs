@@ -46,14 +46,18 @@ fn world() -> World {
     world
 }
 
-/// Ends the executors to see what they held.
+/// Ends the executor to see.
+pub fn bytes_held_by(world: &mut World, executor: usize) -> usize {
+    let before = BYTES_FREED.get();
+    world.restart_executor(executor);
+    BYTES_FREED.get() - before
+}
+
 fn assert_within_budget(mut world: World) {
     world.run_for(300);
     assert_eq!(world.total(|stats| stats.spaces), SPACES as u64);
     for index in 0..world.nodes.len() {
-        let before = BYTES_FREED.get();
-        world.restart_executor(index);
-        let held = BYTES_FREED.get() - before;
+        let held = bytes_held_by(&mut world, index);
         assert!(held < BUDGET + BUDGET / 4, "an executor held {held} bytes");
     }
     world.finish();

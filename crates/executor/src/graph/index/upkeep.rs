@@ -197,15 +197,15 @@ impl Deriver<'_> {
     /// Gives the documents for the job to run the index's functions on, if that is its next step.
     pub fn step_index(&mut self, cx: &Context, id: JobId, index: CellIx) -> Result<Vec<DocId>, Halt> {
         let owner = self.scheduler[id].owner(id);
-        let docs = if owner == id {
-            self.batch_for(cx, id, index)?.docs
-        } else {
-            self.host(owner).unseen_writes(index)
-        };
         let most = usize::from(self.view.node(index).batch);
-        let indexing = self.scheduler[owner].attempt_mut().indexing();
-        let lacking = docs.into_iter().filter(|doc| indexing.entry(index, doc).is_none());
-        let lacking: Vec<_> = lacking.filter_map(|(id, value)| Some((id, value?))).take(most).collect();
+        let lacking = if owner == id {
+            let docs = self.batch_for(cx, id, index)?.docs;
+            let indexing = self.scheduler[id].attempt_mut().indexing();
+            let lacking = docs.into_iter().filter(|doc| indexing.batch_entry(doc).is_none());
+            lacking.filter_map(|(id, value)| Some((id, value?))).take(most).collect()
+        } else {
+            self.host(owner).unindexed_writes(index, most)
+        };
         if !lacking.is_empty() {
             let ids = lacking.iter().map(|(id, _)| id.clone()).collect();
             self.scheduler[id].begin_indexing(lacking);
@@ -336,8 +336,13 @@ impl Deriver<'_> {
         if let Some(entries) = entries_in(outcome, docs.len()) {
             let fitting = BATCH_BYTES * docs.len() / docs.size().max(1);
             self.view.node(index).batch = fitting.clamp(1, MOST_BATCH.min(2 * batch).into()) as u16;
-            let keys = docs.into_iter().map(|(id, value)| (index, id, value));
-            self.scheduler[owner].attempt_mut().indexing().entries.extend(keys.zip(entries));
+            let indexing = self.scheduler[owner].attempt_mut().indexing();
+            for (doc, entry) in docs.into_iter().zip(entries) {
+                match owner == id {
+                    true => drop(indexing.batch_entries.insert(doc.0, entry)),
+                    false => indexing.own.add(index, doc, entry),
+                }
+            }
         } else {
             mark!("a batch of an index is split");
             self.view.node(index).batch =
@@ -358,21 +363,22 @@ impl Deriver<'_> {
         let mut host = self.host(id);
         let indexing = host.attempt.indexing();
         let batch = indexing.batch.clone().expect("the job has a batch");
-        let entries: Vec<_> = batch.docs.iter().filter_map(|doc| indexing.entry(index, doc)).collect();
-        let (replaced, lacks) = (host.replace_entries(&rows, &entries), host.lacks);
-        if replaced.is_err() {
-            return Halt::Blocked(lacks.into());
-        }
-        let mut changed = std::mem::take(&mut self.scheduler[id].attempt_mut().indexing().rows);
+        let entries: Vec<_> = batch.docs.iter().filter_map(|doc| indexing.batch_entry(doc)).collect();
+        // After a wait for its totals, this changes nothing more.
+        let Ok(count) = host.replace_entries(&rows, &entries, UNSENT_BYTES) else {
+            return Halt::Blocked(host.lacks.into());
+        };
         // Documents with many keys have far more bytes of rows than of their own.
+        if count < entries.len() {
+            self.view.node(index).batch = (BATCH_BYTES * count / UNSENT_BYTES).max(1) as u16;
+            self.scheduler.spoil(self.view, id);
+            self.scheduler.line_up_first(id);
+            return Halt::Settled;
+        }
+        let Ok(mut changed) = host.take_changed_rows() else { return Halt::Blocked(host.lacks.into()) };
         let row_bytes: usize = changed.iter().map(|(row, value)| row.size() + value.size()).sum();
         if row_bytes > BATCH_BYTES {
             self.view.node(index).batch = (BATCH_BYTES * batch.docs.len() / row_bytes).max(1) as u16;
-            if row_bytes > UNSENT_BYTES && batch.docs.len() > 1 {
-                self.scheduler.spoil(self.view, id);
-                self.scheduler.line_up_first(id);
-                return Halt::Settled;
-            }
         }
         let is_gone = batch.is_last && self.view.cache()[index].indexed_range().is_none();
         if is_gone {

@@ -32,6 +32,10 @@ use crate::view::View;
 /// A range is loaded a little beyond what was asked for, since runs may have deleted some of it.
 const LEAST_PAGE: usize = 32;
 const READS_AHEAD: usize = 32;
+/// What a read takes beside its texts, in the attempt and in the cache.
+const EDGE_BYTES: usize = 256;
+/// Its ends are kept for the attempt, for those who may disturb it, and against eviction.
+const COPIES_OF_A_RANGE: usize = 4;
 /// Up to so many, a debug build checks what it remembers of a run's writes against all of them.
 const WRITES_CHECKED: usize = 64;
 
@@ -44,6 +48,8 @@ pub struct Lacks {
     /// Derived values to bring up to date, in the order of the reads.
     pub needs: Vec<Edge>,
     pub exceeded: Option<Box<EventError>>,
+    /// Only time: the read has done a slice's worth of work, and goes on when it is made again.
+    pub time: bool,
 }
 
 pub struct RunHost<'a> {
@@ -98,8 +104,12 @@ impl RunHost<'_> {
                     self.attempt.value_bytes += cell.visible().map_or(0, Value::size);
                 }
                 self.attempt.id_bytes += cell.id.size();
+                self.attempt.edge_bytes += EDGE_BYTES + cell.id.size();
             }
-            Edge::Range(range) => self.attempt.id_bytes += range.size(),
+            Edge::Range(range) => {
+                self.attempt.id_bytes += range.size();
+                self.attempt.edge_bytes += EDGE_BYTES + COPIES_OF_A_RANGE * range.size();
+            }
         }
         self.attempt.reads.push(edge);
         true
@@ -362,7 +372,7 @@ impl Host for RunHost<'_> {
     }
 
     fn write(&mut self, id: DocId, value: Option<Json>) {
-        self.attempt.indexing.iter_mut().for_each(|indexing| indexing.on_write(&id));
+        self.attempt.indexing.iter_mut().for_each(|indexing| indexing.own.on_write(&id));
         self.attempt.overlay.iter_mut().for_each(|overlay| _ = overlay.unwalked.insert(id.clone()));
         if value.is_some() {
             self.attempt.found_empty.if_used(|found_empty| found_empty.remove(&id));
