@@ -12,6 +12,7 @@ from ._errors import (
     TidewellError,
     UnavailableError,
 )
+from ._json import ExactNumber
 from ._values import Accepted, Change, Changes, Doc, Event, Reset, Snapshot
 
 __all__ = [
@@ -24,6 +25,7 @@ __all__ = [
     "ConflictError",
     "Doc",
     "Event",
+    "ExactNumber",
     "PendingError",
     "ProgramError",
     "RejectedError",

@@ -1,5 +1,6 @@
 """The blocking client. Over blocking I/O a coroutine never suspends, so one step runs it to its end."""
 
+import sys
 from collections.abc import AsyncGenerator, Awaitable, Callable, Generator, Sequence
 from functools import wraps
 from typing import Concatenate, ParamSpec, TypeVar, cast
@@ -12,11 +13,23 @@ Result = TypeVar("Result")
 
 
 def _run(work: Awaitable[Result]) -> Result:
+    steps = work.__await__()
     try:
-        next(work.__await__())
+        next(steps)
     except StopIteration as end:
         return cast(Result, end.value)
+    steps.close()
     raise TypeError("an async token function needs an AsyncClient")
+
+
+def _step(step: Callable[[], Awaitable[Result]]) -> Result:
+    """An event loop that runs on this thread would adopt the async generators, and close them as it ends."""
+    hooks = sys.get_asyncgen_hooks()
+    sys.set_asyncgen_hooks(None, None)
+    try:
+        return _run(step())
+    finally:
+        sys.set_asyncgen_hooks(*hooks)
 
 
 def _call(
@@ -38,11 +51,11 @@ def _each(
         items = method(client._calls, *args, **kwargs)
         try:
             while True:
-                yield _run(anext(items))
+                yield _step(items.__anext__)
         except StopAsyncIteration:
             return
         finally:
-            _run(items.aclose())
+            _step(items.aclose)
 
     wraps(method)(blocking)
     return blocking

@@ -1,17 +1,18 @@
 """The client's calls. Both clients run these same coroutines."""
 
+import operator
 import re
-import time
 from collections.abc import AsyncGenerator, Iterable, Mapping, Sequence
 from contextlib import aclosing
 from dataclasses import replace
 from typing import Any
 from urllib.parse import quote, urlencode
 
-from ._errors import PendingError, UnavailableError, failure
+from ._errors import PendingError, RequestError, UnavailableError, failure
 from ._io import Io
-from ._tokens import Tokens, TokenSource
-from ._transport import Request, Transport, encode
+from ._json import encode
+from ._tokens import TokenSource
+from ._transport import Request, Terms, Transport
 from ._values import Accepted, Changes, Doc, Event, Snapshot, new_key
 
 NAME = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}")
@@ -26,17 +27,18 @@ LONGEST_CURSOR_IN_URL = 7000
 def _text(what: str, text: object) -> str:
     if not isinstance(text, str):
         raise TypeError(f"{what} must be a string, not {type(text).__name__}")
-    return text
+    # A subclass, such as an enum, may print as something else than its value.
+    return str.__str__(text)
 
 
 def _name(text: str) -> str:
-    if not NAME.fullmatch(_text("a name", text)):
+    if not NAME.fullmatch(text := _text("a name", text)):
         raise ValueError(f"{text!r} is not a name: use letters, digits, '_', '.' and '-'")
     return text
 
 
 def _key(given: str | None) -> str:
-    if given is not None and not KEY.fullmatch(_text("a key", given)):
+    if given is not None and not KEY.fullmatch(given := _text("a key", given)):
         raise ValueError(f"the key {given!r} must be ASCII, without spaces")
     return given or new_key()
 
@@ -68,17 +70,16 @@ class Calls:
         timeout: float,
     ) -> None:
         urls = url.split(",") if isinstance(url, str) else url
-        self._transport = Transport(io, urls, Tokens(token))
+        self._transport = Transport(io, urls, token, timeout)
         self._space = None if space is None else _name(space)
-        self._tenant = tenant
-        self._timeout = timeout
+        self._tenant = None if tenant is None else operator.index(tenant)
 
     async def post(
         self, program: str, stream: str, payload: Any = None, *, key: str | None = None
     ) -> Accepted:
         """Returns once the event is durable."""
         request = self._posting(program, stream, payload, key)
-        body = await self._write(request, self._deadline())
+        body = await self._write(request, key is not None)
         return Accepted(body["id"], body["seq"], str(request.key))
 
     async def post_all(self, events: Iterable[Event]) -> Sequence[Accepted]:
@@ -92,19 +93,21 @@ class Calls:
         ]
         if not items:
             return []
-        request = Request("POST", self._path("/events"), "events", encode({"events": items}))
-        answers = (await self._write(request, self._deadline()))["events"]
+        keys = [it["key"] for it in items]
+        request = Request("POST", self._path("/events"), "events", encode({"events": items}), keys=keys)
+        answers = (await self._write(request, True))["events"]
         return [Accepted(it["id"], it["seq"], sent["key"]) for it, sent in zip(answers, items, strict=True)]
 
     async def call(self, program: str, stream: str, payload: Any = None, *, key: str | None = None) -> Any:
         """Posts an event, and returns its handler's result."""
-        request, deadline = self._posting(program, stream, payload, key), self._deadline()
+        request = self._posting(program, stream, payload, key)
+        terms = self._transport.terms(request.keys)
         request = replace(request, path=f"{request.path}?wait={EVENT_WAIT}", wait=EVENT_WAIT)
-        body = await self._write(request, deadline)
+        body = await self._write(request, key is not None, terms)
         if body["status"] != "accepted":
             return _outcome(body, body["id"])
         try:
-            finished = await self._finished(body["id"], deadline)
+            finished = await self._finished(body["id"], terms)
         except PendingError:
             raise
         except Exception as error:
@@ -113,7 +116,7 @@ class Calls:
 
     async def result(self, event_id: str) -> Any:
         """Waits for an accepted event, and returns its handler's result."""
-        return _outcome(await self._finished(event_id, self._deadline()), event_id)
+        return _outcome(await self._finished(event_id, self._transport.terms()), event_id)
 
     async def query(self, program: str, name: str, args: Any = None) -> Any:
         path = self._path(f"/programs/{_name(program)}/queries/{_name(name)}")
@@ -130,6 +133,7 @@ class Calls:
 
     async def docs(self, prefix: str = "", *, after: str | None = None) -> AsyncGenerator[Doc, None]:
         """All under a prefix, in byte order of id. Each page is from a moment of its own."""
+        prefix, after = _text("a prefix", prefix), None if after is None else _text("`after`", after)
         while True:
             page = await self._read(
                 Request("GET", self._path(f"/docs?{_query(prefix=prefix, after=after)}"), "docs")
@@ -162,8 +166,7 @@ class Calls:
         # JSON would make the id 7 into "7", which `get(7)` does not find.
         _texts("set", [*set, *expect])
         body = encode({"expect": expect, "set": set, "delete": _texts("delete", delete)})
-        request = Request("POST", self._path("/commit"), "seq", body, _key(key))
-        return int((await self._write(request, self._deadline()))["seq"])
+        return int((await self._write(self._keyed("/commit", body, key), key is not None))["seq"])
 
     async def watch(
         self, *, ids: Iterable[str] = (), prefixes: Iterable[str] = ()
@@ -186,7 +189,8 @@ class Calls:
         """A feed's pages from a cursor, or else from the present state. `part=(1, 4)` reads a quarter."""
         if after == "":
             raise ValueError("the cursor is empty: give one, or None to begin with the present state")
-        share = part and f"{part[0]}/{part[1]}"
+        after = None if after is None else _text("a cursor", after)
+        share = part and f"{operator.index(part[0])}/{operator.index(part[1])}"
         while True:
             # A later `now` would skip what has been committed meanwhile.
             is_patient = follow and after != "now"
@@ -194,12 +198,11 @@ class Calls:
             query = _query(after=None if is_long else after, part=share, wait=int(wait))
             method, body = ("POST", encode({"after": after})) if is_long else ("GET", None)
             request = Request(method, f"/v1/feeds/{_name(feed)}/changes?{query}", "changes", body, wait=wait)
-            try:
-                page = await self._transport.request(request, self._deadline())
-            except UnavailableError:
-                if is_patient:
-                    continue
-                raise
+            page = await (
+                self._transport.persist(request)
+                if is_patient
+                else self._transport.request(request, self._transport.terms())
+            )
             changes = Changes.of(page)
             after = changes.next
             yield changes
@@ -209,49 +212,74 @@ class Calls:
     async def close(self) -> None:
         await self._transport.io.close()
 
-    def _deadline(self) -> float:
-        return time.monotonic() + self._timeout
-
     def _path(self, rest: str) -> str:
         if self._space is None:
             raise TypeError("this client was made without a `space`, so it can only read feeds")
         return f"/v1/spaces/{self._space}{rest}"
 
+    def _keyed(self, rest: str, body: bytes, key: str | None) -> Request:
+        key = _key(key)
+        return Request("POST", self._path(rest), "seq", body, key, [key])
+
     def _posting(self, program: str, stream: str, payload: Any, key: str | None) -> Request:
-        path = self._path(f"/programs/{_name(program)}/streams/{_name(stream)}")
-        return Request("POST", path, "seq", encode(payload), _key(key))
+        return self._keyed(f"/programs/{_name(program)}/streams/{_name(stream)}", encode(payload), key)
 
     async def _read(self, request: Request) -> dict[str, Any]:
-        return await self._transport.request(replace(request, tenant=self._tenant), self._deadline())
+        terms = self._transport.terms()
+        return await self._transport.request(replace(request, tenant=await self._own_tenant(terms)), terms)
 
-    async def _write(self, request: Request, deadline: float) -> dict[str, Any]:
+    async def _write(
+        self, request: Request, may_be_repeat: bool, terms: Terms | None = None
+    ) -> dict[str, Any]:
+        terms = terms or self._transport.terms(request.keys)
         try:
-            tenant = await self._own_tenant(deadline)
+            tenant = await self._own_tenant(terms)
         except UnavailableError as error:
             error.key = request.key
             raise
-        return await self._transport.request(replace(request, is_write=True, tenant=tenant), deadline)
+        except Exception as error:
+            if terms.is_open:
+                raise UnavailableError(request.key, error) from error
+            # The question has no key, so its refusal tells nothing of an earlier write under this one.
+            if isinstance(error, RequestError) and may_be_repeat:
+                error.key, error.may_have_taken_effect = request.key, True
+            raise
+        return await self._transport.request(replace(request, tenant=tenant), terms)
 
-    async def _own_tenant(self, deadline: float) -> int | None:
-        """A user's token names it. The admin asks once, so that no late write reaches the next tenant."""
-        status = Request("GET", self._path(""), "tenant")
-        if self._tenant is None and (await self._transport.tokens.get()).is_admin:
-            present = (await self._transport.request(status, deadline))["tenant"]
-            self._tenant = present if self._tenant is None else self._tenant
+    async def _own_tenant(self, terms: Terms) -> int | None:
+        """A user's token names it. The admin asks at first use, so that nothing reaches the next tenant."""
+        if self._tenant is None and (await self._transport.token_for(terms)).is_admin:
+            self._keep_tenant(await self._transport.request(self._status(), terms))
         return self._tenant
 
-    async def _finished(self, event_id: str, deadline: float) -> dict[str, Any]:
+    def _status(self) -> Request:
+        return Request("GET", self._path(""), "tenant")
+
+    def _keep_tenant(self, status: Mapping[str, Any]) -> None:
+        self._tenant = status["tenant"] if self._tenant is None else self._tenant
+
+    async def _finished(self, event_id: str, terms: Terms) -> dict[str, Any]:
         path = self._path(f"/events/{quote(_text('an event id', event_id), safe='')}?wait={EVENT_WAIT}")
-        while True:
-            body = await self._transport.request(Request("GET", path, "seq", wait=EVENT_WAIT), deadline)
-            if body["status"] != "accepted":
-                return body
-            if time.monotonic() >= deadline:
-                raise PendingError(event_id)
+        await self._own_tenant(terms)
+        request = Request("GET", path, "seq", wait=EVENT_WAIT)
+        body = await self._transport.request(request, terms)
+        while body["status"] == "accepted":
+            try:
+                body = await self._transport.request(request, terms)
+            except UnavailableError as error:
+                raise PendingError(event_id) from error
+        return body
 
     async def _states(self, subject: Mapping[str, Any]) -> AsyncGenerator[Snapshot, None]:
-        tenant, state = await self._own_tenant(self._deadline()), None
-        async with aclosing(self._transport.watch({"space": self._space, **subject}, tenant)) as updates:
+        status, state = self._status(), None
+        if (
+            self._tenant is None
+            and (await self._transport.token_for(self._transport.patient_terms())).is_admin
+        ):
+            self._keep_tenant(await self._transport.persist(status))
+        async with aclosing(
+            self._transport.watch({"space": self._space, **subject}, self._tenant)
+        ) as updates:
             async for update in updates:
                 before, state = state, (state or Snapshot(0, {})).after(update)
                 # A new connection begins with a reset, which may bring nothing new.

@@ -1,12 +1,22 @@
 """All that waits. The rest of the package is coroutines over this, and runs with or without an event loop."""
 
-from collections.abc import AsyncGenerator, Mapping
+from collections.abc import AsyncGenerator, Callable, Coroutine, Iterator, Mapping
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass
-from typing import Protocol
+from typing import Any, Protocol, TypeVar
 
 # Each holds a file of the process. A further request waits for a connection, but a watch never does.
 CONNECTIONS = 256
+# A longer body is sent in parts of this size, each of which shows that the link is alive.
+SENT_PART_BYTES = 1 << 15
+# Work that takes longer may hang, so later callers do it again.
+SHARED_FOR = 10.0
+
+Result = TypeVar("Result")
+
+
+def parts_of(body: bytes) -> Iterator[bytes]:
+    return (body[at : at + SENT_PART_BYTES] for at in range(0, len(body), SENT_PART_BYTES))
 
 
 @dataclass(frozen=True, slots=True)
@@ -36,7 +46,6 @@ class NoAnswerError(Exception):
 
 
 class Io(Protocol):
-    @property
     def turn(self) -> AbstractAsyncContextManager[None]:
         """Held for each attempt, whose node is chosen only then."""
 
@@ -44,6 +53,9 @@ class Io(Protocol):
 
     def stream(self, attempt: Attempt) -> AsyncGenerator[Answer, None]:
         """The answer's body in parts, as they come."""
+
+    async def share(self, work: Callable[[], Coroutine[Any, Any, Result]], seconds: float) -> Result | None:
+        """Does `work`, but not beside another caller's. Gives `None` if the wait is over first."""
 
     async def sleep(self, seconds: float) -> None: ...
 

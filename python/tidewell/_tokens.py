@@ -3,13 +3,18 @@
 import base64
 import json
 import math
+import re
 import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, replace
 
+from ._errors import RequestError, UnavailableError
+from ._io import Io
+
 TokenSource = str | Callable[[], str | Awaitable[str]]
 
 RENEW_AFTER_SHARE_OF_LIFE = 0.75
+UNTIMELY = re.compile("has expired|not valid yet")
 
 
 @dataclass(frozen=True, slots=True)
@@ -53,19 +58,35 @@ class Token:
 
 
 class Tokens:
-    def __init__(self, source: TokenSource) -> None:
+    def __init__(self, source: TokenSource, io: Io) -> None:
         self._source = source
+        self._io = io
         self._current = None if callable(source) else Token.of(source)
 
-    async def get(self, former: Token | None = None) -> Token:
-        """`former` is the last one of the same call."""
-        token = self._current
-        if callable(self._source) and (token is None or time.time() >= token.renew_at):
-            text = self._source()
-            token = self._current = Token.of(await text if isinstance(text, Awaitable) else text)
-        assert token
+    async def get(self, former: Token | None, deadline: float) -> Token:
+        """`former` is the last one of the same call. Calls that need a new one at once share one renewal."""
+        token = self._fresh() or await self._io.share(self._renew, deadline - time.monotonic())
+        if token is None:
+            raise UnavailableError(None, TimeoutError("the token function has not answered"))
         return former.followed_by(token) if former else token
 
     def discard(self, token: Token) -> None:
-        if callable(self._source) and self._current and self._current.text == token.text:
+        current = self._current
+        if callable(self._source) and current and current.text == token.text:
             self._current = None
+
+    def may_mend(self, error: RequestError) -> bool:
+        """Whether a later token may pass. A function's own clock may be a little off."""
+        return callable(self._source) and error.status == 401 and UNTIMELY.search(str(error)) is not None
+
+    def _fresh(self) -> Token | None:
+        token = self._current
+        return token if token and (not callable(self._source) or time.time() < token.renew_at) else None
+
+    async def _renew(self) -> Token:
+        if token := self._fresh():
+            return token
+        assert callable(self._source)
+        text = self._source()
+        token = self._current = Token.of(await text if isinstance(text, Awaitable) else text)
+        return token

@@ -1,16 +1,19 @@
 """Requests, repeated from node to node. Each is a read or has an idempotency key, so that is always safe."""
 
-import json
 import random
 import time
+from collections import OrderedDict
 from collections.abc import AsyncGenerator, Mapping, Sequence
 from contextlib import aclosing
 from dataclasses import dataclass
 from typing import Any
 
-from ._errors import RequestError, UnavailableError, refusal
+from ._answers import UnreadableError, body_of, updates_in
+from ._errors import RequestError, UnavailableError
 from ._io import Attempt, Io, NoAnswerError
-from ._tokens import Token, Tokens
+from ._json import encode
+from ._nodes import Nodes
+from ._tokens import Token, Tokens, TokenSource
 
 # A node answers within about 5 s, and a watch carries something every 3 s.
 LOST_AFTER = 7.0
@@ -19,6 +22,7 @@ SUSPECT_AFTER = 2.0
 FIRST_PAUSE, LONGEST_PAUSE, OVERLOAD_PAUSE = 0.02, 1.0, 1.0
 # One node may be wrong about the time, and a token may have just expired.
 REFUSALS_OF_A_TOKEN = 2
+MOST_OPEN_KEYS = 100_000
 
 
 @dataclass(frozen=True, slots=True)
@@ -29,71 +33,89 @@ class Request:
     gives: str
     body: bytes | None = None
     key: str | None = None
-    is_write: bool = False
+    # All under which it writes: its own, or its events'.
+    keys: Sequence[str] = ()
     tenant: int | None = None
     # How long the node may hold it on purpose.
     wait: float = 0
 
 
-def encode(value: object) -> bytes:
-    return json.dumps(value, allow_nan=False, ensure_ascii=False, separators=(",", ":")).encode()
+@dataclass(slots=True)
+class Terms:
+    """What all requests of one call share."""
 
-
-def _object_in(text: bytes | bytearray) -> dict[str, Any]:
-    try:
-        parsed = json.loads(text)
-    except ValueError:
-        return {}
-    return parsed if isinstance(parsed, dict) else {}
-
-
-def _error_in(body: Mapping[str, Any]) -> Mapping[str, Any] | None:
-    error = body.get("error")
-    return error if isinstance(error, dict) and {"code", "message", "retryable"} <= error.keys() else None
+    deadline: float
+    # The last one, which settles for whom the call is made.
+    token: Token | None = None
+    # An attempt at its write has gone unanswered, perhaps in an earlier call.
+    is_open: bool = False
+    # As for a watch or a feed, whose token function has `timeout` to recover.
+    is_patient: bool = False
 
 
 class Transport:
-    def __init__(self, io: Io, urls: Sequence[str], tokens: Tokens) -> None:
-        self._urls = [url.strip().rstrip("/") for url in urls]
-        if not self._urls or not all(url.startswith(("http://", "https://")) for url in self._urls):
-            raise ValueError(f"`url` must be one or more URLs, as in http://127.0.0.1:7400, not {urls!r}")
-        self._url = random.choice(self._urls)
+    def __init__(self, io: Io, urls: Sequence[str], token: TokenSource, timeout: float) -> None:
         self.io = io
-        self.tokens = tokens
+        self._nodes = Nodes(urls)
+        self._tokens = Tokens(token, io)
+        self._timeout = timeout
+        # Those of writes that have ended with their outcome unknown, and for whom each was made.
+        self._open_keys: OrderedDict[str, Token] = OrderedDict()
 
-    async def request(self, request: Request, deadline: float) -> dict[str, Any]:
-        """The body of a node's final answer."""
-        patience = SUSPECT_AFTER if len(self._urls) > 1 else LOST_AFTER
-        token, is_open, failures, refusals = None, False, 0, 0
+    def terms(self, keys: Sequence[str] = ()) -> Terms:
+        """For a call that begins now. A repeat under an open key is made for the first call's user."""
+        tokens = [token for key in keys if (token := self._open_keys.get(key))]
+        if any(token.holder != tokens[0].holder for token in tokens):
+            raise ValueError("these events were first posted for different users, so repeat them apart")
+        return Terms(time.monotonic() + self._timeout, tokens[0] if tokens else None, bool(tokens))
+
+    def patient_terms(self) -> Terms:
+        return Terms(time.monotonic() + self._timeout, is_patient=True)
+
+    async def token_for(self, terms: Terms) -> Token:
+        deadline = time.monotonic() + self._timeout if terms.is_patient else terms.deadline
+        pause = min(LONGEST_PAUSE, self._timeout / 10)
         while True:
-            cause: Exception
             try:
-                token = await self.tokens.get(token)
+                terms.token = await self._tokens.get(terms.token, deadline)
+                return terms.token
             except Exception as error:
-                if is_open:
-                    raise UnavailableError(request.key, error) from error
-                raise
-            try:
-                async with self.io.turn:
-                    url, left = self._url, max(deadline - time.monotonic(), FIRST_PAUSE)
-                    body = await self._attempt(url, request, token, min(patience, left))
-            except NoAnswerError as error:
-                cause, is_open = error, request.is_write
-                patience *= 2 if error.is_silence else 1
-            except RequestError as error:
-                cause, refusals = error, refusals + (error.status == 401)
-                if not self._may_pass(error, token, refusals):
-                    if is_open and error.may_have_taken_effect:
-                        raise UnavailableError(request.key, error) from error
+                if (
+                    not terms.is_patient
+                    or isinstance(error, TypeError)
+                    or time.monotonic() + pause >= deadline
+                ):
                     raise
-                is_open = is_open or (request.is_write and error.status != 401)
-            else:
-                return body
-            pause = self._leave(url, cause, failures)
-            if time.monotonic() + pause >= deadline:
-                raise UnavailableError(request.key, cause) from cause
             await self.io.sleep(pause)
-            failures += 1
+
+    async def request(self, request: Request, terms: Terms) -> dict[str, Any]:
+        """The body of a node's final answer."""
+        try:
+            return await self._repeat(request, terms)
+        except UnavailableError as error:
+            error.key = request.key
+            raise
+        except Exception as error:
+            if request.keys and terms.is_open:
+                raise UnavailableError(request.key, error) from error
+            raise
+        finally:
+            self._note(request.keys, terms.token if terms.is_open else None)
+
+    async def persist(self, request: Request) -> dict[str, Any]:
+        """The same for a read, through any outage."""
+        give_up_at = None
+        while True:
+            try:
+                return await self.request(request, self.patient_terms())
+            except UnavailableError as error:
+                if error.__cause__ is None or isinstance(error.__cause__, UnreadableError):
+                    raise
+            except RequestError as error:
+                give_up_at = give_up_at or time.monotonic() + self._timeout
+                if not self._tokens.may_mend(error) or time.monotonic() >= give_up_at:
+                    raise
+                await self.io.sleep(LONGEST_PAUSE)
 
     async def watch(
         self, watch: Mapping[str, Any], tenant: int | None
@@ -101,54 +123,81 @@ class Transport:
         """A watch's updates. It connects again for as long as it takes, and then begins with a reset."""
         message = {"id": 1, "watch": watch} | ({} if tenant is None else {"tenant": tenant})
         request = Request("POST", "/v1/watch", "seq", encode([message]))
-        token, failures, refusals = None, 0, 0
+        terms, url, failures, refusals = self.patient_terms(), self._nodes.current, 0, 0
+        # What no other node can mend has `timeout` to pass.
+        give_up_at = None
         while True:
-            token, url = await self.tokens.get(token), self._url
-            cause: Exception = NoAnswerError(url, "it has ended the watch")
+            token = await self.token_for(terms)
+            attempt = self._build(url, request, token, LOST_AFTER)
             try:
-                async with aclosing(self._messages(self._build(url, request, token, LOST_AFTER))) as messages:
-                    async for update in messages:
-                        if error := _error_in(update.get("body", {})):
-                            raise refusal(update["status"], error)
-                        if "docs" in update:
-                            failures = refusals = 0
-                            yield update
-            except NoAnswerError as lost:
-                cause = lost
-            except RequestError as refused:
-                cause, refusals = refused, refusals + (refused.status == 401)
-                if not self._may_pass(refused, token, refusals):
-                    raise
-            await self.io.sleep(self._leave(url, cause, failures))
+                async with aclosing(updates_in(url, self.io.stream(attempt))) as updates:
+                    async for update in updates:
+                        failures, refusals, give_up_at = 0, 0, None
+                        yield update
+            except UnreadableError as error:
+                give_up_at = give_up_at or time.monotonic() + self._timeout
+                if time.monotonic() >= give_up_at:
+                    raise UnavailableError(None, error) from error
+                self._nodes.leave(url)
+                cause: Exception = error
+            except NoAnswerError as error:
+                self._nodes.leave(url)
+                cause = error
+            except RequestError as error:
+                refusals += error.status == 401
+                if not (self._may_pass(error, token, refusals) or error.code == "load_failed"):
+                    give_up_at = give_up_at or time.monotonic() + self._timeout
+                    if not self._tokens.may_mend(error) or time.monotonic() >= give_up_at:
+                        raise
+                cause = error
+            # A node's room for watches is its own, so a full one is left too.
+            url = self._nodes.after(url)
+            await self.io.sleep(_pause(cause, failures))
             failures += 1
 
-    async def _messages(self, attempt: Attempt) -> AsyncGenerator[dict[str, Any], None]:
-        """Server-sent events, or a refusal in their form."""
-        status, line = 200, bytearray()
-        async with aclosing(self.io.stream(attempt)) as chunks:
-            async for chunk in chunks:
-                status = chunk.status
-                *ended, rest = chunk.body.split(b"\n")
-                for end in ended:
-                    if (text := line + end).startswith(b"data: "):
-                        yield _object_in(text[6:])
-                    line.clear()
-                line += rest
-        if status != 200:
-            yield {"status": status, "body": _object_in(line)}
+    async def _repeat(self, request: Request, terms: Terms) -> dict[str, Any]:
+        patience = SUSPECT_AFTER if len(self._nodes.urls) > 1 else LOST_AFTER
+        is_write, failures, refusals = bool(request.keys), 0, 0
+        cause: Exception = TimeoutError("the time ran out before it could be sent")
+        while True:
+            token, was_open = await self.token_for(terms), terms.is_open
+            try:
+                async with self.io.turn():
+                    url, left = self._nodes.current, terms.deadline - time.monotonic()
+                    if left <= 0:
+                        break
+                    terms.is_open |= is_write
+                    answer = await self.io.send(self._build(url, request, token, min(patience, left)))
+                self._nodes.follow(answer.leader)
+                body = body_of(url, answer, request.gives, request.key, is_write)
+            except NoAnswerError as error:
+                cause = error
+                patience *= 2 if error.is_silence else 1
+            except RequestError as error:
+                cause, refusals = error, refusals + (error.status == 401)
+                if is_write and error.status not in (429, 503):
+                    terms.is_open = was_open and error.may_have_taken_effect
+                if not self._may_pass(error, token, refusals):
+                    raise
+            else:
+                terms.is_open &= not is_write
+                return body
+            if not _is_overload(cause):
+                self._nodes.leave(url)
+            pause = _pause(cause, failures)
+            if time.monotonic() + pause >= terms.deadline:
+                break
+            await self.io.sleep(pause)
+            failures += 1
+        raise UnavailableError(request.key, cause) from cause
 
-    async def _attempt(self, url: str, request: Request, token: Token, patience: float) -> dict[str, Any]:
-        response = await self.io.send(self._build(url, request, token, patience))
-        status, body = response.status, _object_in(response.body)
-        if response.leader in self._urls:
-            self._url = response.leader
-        if request.gives in body and (status < 300 or body.get("status") == "failed"):
-            return body
-        error = _error_in(body)
-        if error is None and status not in (413, 414, 431):
-            raise NoAnswerError(url, f"it has answered {status}, but not as a node does")
-        too_large = {"code": "limit_exceeded", "message": "a proxy finds the request too large"}
-        raise refusal(status, error or too_large, request.key, request.is_write)
+    def _note(self, keys: Sequence[str], open_for: Token | None) -> None:
+        for key in keys:
+            self._open_keys.pop(key, None)
+            if open_for:
+                self._open_keys[key] = open_for
+        while len(self._open_keys) > MOST_OPEN_KEYS:
+            self._open_keys.popitem(last=False)
 
     def _build(self, url: str, request: Request, token: Token, patience: float) -> Attempt:
         headers = {"authorization": f"Bearer {token.text}", "content-type": "application/json"}
@@ -165,13 +214,14 @@ class Transport:
     def _may_pass(self, error: RequestError, token: Token, refusals: int) -> bool:
         # A node that is unsure of the time gives no 401 for an old token, but a 503 that names it.
         if error.status == 401 or (error.status == 503 and str(error).startswith("the token ")):
-            self.tokens.discard(token)
+            self._tokens.discard(token)
         return refusals <= REFUSALS_OF_A_TOKEN if error.status == 401 else error.status in (429, 503)
 
-    def _leave(self, url: str, cause: Exception, failures: int) -> float:
-        """Turns to the next node, and gives the pause before the next attempt."""
-        is_overload = isinstance(cause, RequestError) and cause.status == 429
-        if self._url == url and not is_overload:
-            self._url = self._urls[(self._urls.index(url) + 1) % len(self._urls)]
-        pause = min(FIRST_PAUSE * 2.0 ** min(failures, 16), LONGEST_PAUSE)
-        return pause * random.uniform(0.5, 1) + (OVERLOAD_PAUSE if is_overload else 0)
+
+def _is_overload(cause: Exception) -> bool:
+    return isinstance(cause, RequestError) and cause.status == 429
+
+
+def _pause(cause: Exception, failures: int) -> float:
+    pause = min(FIRST_PAUSE * 2.0 ** min(failures, 16), LONGEST_PAUSE)
+    return pause * random.uniform(0.5, 1) + (OVERLOAD_PAUSE if _is_overload(cause) else 0)

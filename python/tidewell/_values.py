@@ -25,6 +25,10 @@ class Event:
     payload: Any = None
     key: str = field(default_factory=new_key)
 
+    def __post_init__(self) -> None:
+        if self.key is None:
+            object.__setattr__(self, "key", new_key())
+
 
 @dataclass(frozen=True, slots=True)
 class Accepted:
