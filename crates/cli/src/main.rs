@@ -12,6 +12,7 @@ mod client;
 mod commands;
 mod dev;
 mod input;
+mod interruption;
 mod local;
 mod output;
 mod project;

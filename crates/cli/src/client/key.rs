@@ -32,6 +32,11 @@ impl Key {
         self.settled.set(Uuid::new_v7(date).to_string()).is_ok()
     }
 
+    /// Whether an earlier request may have had it.
+    pub(super) fn is_known(&self) -> bool {
+        self.settled.get().is_some()
+    }
+
     pub(super) fn settle(&self) {
         self.settled.get_or_init(|| self.first.clone());
     }

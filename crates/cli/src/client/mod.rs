@@ -1,6 +1,7 @@
 //! The commands' client of the HTTP API. It never turns a user's JSON into numbers, so none is rounded.
 
 pub mod cluster;
+mod handshake;
 mod key;
 mod lookout;
 mod proxy;
@@ -23,6 +24,7 @@ use tidewell_model::change_feed::Opening;
 use ureq::Agent;
 use ureq::http::{Method, Uri};
 use ureq::tls::{RootCerts, TlsConfig};
+use ureq::unversioned::resolver::DefaultResolver;
 
 pub use self::key::{Key, fresh_key};
 use self::lookout::{Lookout, Silent};
@@ -104,7 +106,11 @@ impl Client {
             .timeout_resolve(Some(LOST_AFTER));
         let authorization = format!("Bearer {token}");
         Ok(Self {
-            agent: config.build().into(),
+            agent: Agent::with_parts(
+                config.build(),
+                handshake::Marking::default(),
+                DefaultResolver::default(),
+            ),
             urls,
             authorization,
             token_expires_at: Claims::stated_expiry(token),
@@ -171,8 +177,10 @@ impl Client {
             if unasked == 0 {
                 deadline.get_or_insert(Instant::now() + patience);
             }
-            let url = &self.urls[self.current.get()];
+            let (url, began) = (&self.urls[self.current.get()], Instant::now());
             let outcome = self.carry(url, request, request.may_repeat() && moves < MOST_MOVES);
+            // The time that a large body is allowed must not cost it its second attempt.
+            deadline = deadline.map(|at| at + began.elapsed().saturating_sub(LOST_AFTER));
             let witness = outcome.as_ref().err().and_then(Silent::in_error).map(|silent| silent.witness);
             may_have_been_repeated |= outcome.as_ref().is_ok_and(|reply| reply.is_open);
             let failure = match outcome {
@@ -189,7 +197,8 @@ impl Client {
                 }
                 Ok(reply) if reply.is_final() => {
                     let is_open = last_failure.is_some() || may_have_been_repeated || reply.status >= 500;
-                    return Ok(Reply { is_open: is_open && !request.is_settled_by(reply.status), ..reply });
+                    let is_settled = request.is_settled_by(reply.status) || reply.is_kept();
+                    return Ok(Reply { is_open: is_open && !is_settled, ..reply });
                 }
                 Ok(reply) => reply.success().err().map(|error| error.context(url.clone())),
                 Err(ureq::Error::Timeout(why)) if request.may_be_held && why != ureq::Timeout::Connect => {
@@ -209,7 +218,7 @@ impl Client {
                     obstacle = Some(anyhow!(error).context(format!("cannot send a request to {url}")));
                     None
                 }
-                Err(ureq::Error::Io(error)) if is_refused_certificate(&error) => {
+                Err(ureq::Error::Io(error)) if handshake::is_refused(&error) => {
                     let hint = "SSL_CERT_FILE can name the certificates to trust";
                     obstacle = Some(anyhow!(error).context(format!("no secure connection to {url}; {hint}")));
                     None
@@ -354,18 +363,6 @@ fn is_unsent(error: &ureq::Error) -> bool {
         ureq::Error::Io(error) => error.kind() == ErrorKind::ConnectionRefused,
         error => matches!(error, ureq::Error::HostNotFound | ureq::Error::ConnectProxyFailed(_)),
     }
-}
-
-/// Other errors of TLS may come after the request has left.
-fn is_refused_certificate(error: &std::io::Error) -> bool {
-    let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
-    matches!(
-        cause,
-        Some(
-            rustls::Error::InvalidCertificate(_)
-                | rustls::Error::InvalidMessage(rustls::InvalidMessage::InvalidContentType)
-        )
-    )
 }
 
 #[cfg(test)]

@@ -77,14 +77,18 @@ impl Reply {
         self.date.filter(|_| self.status == 400 && !self.is_open && is_expired())
     }
 
+    /// Whether it is a refusal that is stored under the request's key, and so holds for every copy.
+    pub(super) fn is_kept(&self) -> bool {
+        self.status >= 400 && self.parse::<Failure>().is_ok_and(|body| body.error.kept)
+    }
+
     pub(super) fn is_of_a_full_space(&self) -> bool {
         self.status == 413 && self.parse::<Failure>().is_ok_and(|body| body.error.retryable)
     }
 
     /// Whether it goes by a token or by the cluster's state, and is not stored under the request's key.
     pub(super) fn may_differ_between_copies(&self) -> bool {
-        matches!(self.status, 401 | 403 | 404 | 409 | 413)
-            && self.parse::<Failure>().is_ok_and(|body| !body.error.kept)
+        matches!(self.status, 401 | 403 | 404 | 409 | 413) && !self.is_kept()
     }
 
     pub(super) fn is_too_large_for_a_proxy(&self) -> bool {

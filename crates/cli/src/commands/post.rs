@@ -11,7 +11,7 @@ use ureq::http::Method;
 
 use super::connection::Connection;
 use super::post_all::post_all;
-use crate::client::{Key, NoAnswer, Refusal, Reply, Request, fresh_key};
+use crate::client::{Client, Key, NoAnswer, Refusal, Reply, Request, fresh_key};
 use crate::{input, output};
 
 /// A longer wait is made of several requests under the same key.
@@ -73,11 +73,18 @@ impl Post {
             let from_line = self.from_line.unwrap_or(1);
             return post_all(&self.connection, space, file, from_line, &key.to_string(), self.traceparent);
         }
+        let address = address(self.address.as_deref().unwrap_or_default(), self.space.as_ref())?;
+        let payload = input::json(&self.payload, "the payload", limits::PAYLOAD_BYTES)?;
+        let client = self.connection.open()?;
         let settle = |reply: Reply| if reply.status == 422 { Ok(reply) } else { reply.success() };
-        let reply = self.send(&key).and_then(settle).map_err(|error| match error.is::<NoAnswer>() {
-            true => error.context(format!("to try again safely, add --key {key}")),
-            false => error,
-        })?;
+        let reply =
+            self.send(&client, &address, payload.as_bytes(), &key).and_then(settle).map_err(|error| {
+                let tenant = client.tenants.option_for(&address[0]);
+                match error.is::<NoAnswer>() {
+                    true => error.context(format!("to try again safely, add --key {key}{tenant}")),
+                    false => error,
+                }
+            })?;
         let Event { id, result, error } = reply.parse()?;
         match reply.status {
             _ if self.connection.json => output::line(&reply.text)?,
@@ -88,19 +95,16 @@ impl Post {
         error.map_or(Ok(()), |error| Err(error).context(format!("the event {id} failed")))
     }
 
-    fn send(&self, key: &Key) -> Result<Reply> {
-        let [space, program, stream] =
-            address(self.address.as_deref().unwrap_or_default(), self.space.as_ref())?;
+    fn send(&self, client: &Client, address: &[Name; 3], payload: &[u8], key: &Key) -> Result<Reply> {
+        let [space, program, stream] = address;
         let path = format!("/v1/spaces/{space}/programs/{program}/streams/{stream}");
-        let payload = input::json(&self.payload, "the payload", limits::PAYLOAD_BYTES)?;
-        let client = self.connection.open()?;
         let until = Instant::now() + Duration::from_secs(self.wait.into());
         let mut accepted = None;
         loop {
             let wait = until.saturating_duration_since(Instant::now()).min(WAIT_SLICE);
             let mut request = Request::new(Method::POST, format!("{path}?wait={:.3}", wait.as_secs_f64()));
             request.traceparent.clone_from(&self.traceparent);
-            match client.send(&request.body(payload.as_bytes()).key(key.clone())) {
+            match client.send(&request.body(payload).key(key.clone())) {
                 Ok(reply) if reply.status == 202 && wait == WAIT_SLICE => accepted = Some(reply),
                 Ok(reply) if matches!(reply.status, 200 | 202 | 422) => return Ok(reply),
                 // An accepted event will run, and to report a failure would invite a second post.

@@ -11,8 +11,8 @@ use tidewell_model::{Json, Name, Text, limits};
 use ureq::http::Method;
 
 use super::connection::Connection;
-use crate::client::{NoAnswer, Refusal, Request};
-use crate::{input, output};
+use crate::client::{NoAnswer, Refusal, Request, is_refusal};
+use crate::{input, interruption, output};
 
 /// Proxies often take no more than 1 MiB.
 const USUAL_BYTES: usize = 700 << 10;
@@ -42,29 +42,48 @@ pub fn post_all(
     let mut events = read(file)?;
     events.retain(|(line, _)| *line >= from_line);
     let (client, mut done) = (connection.open()?, 0);
-    while let rest @ [_, ..] = &events[done..] {
-        let mut bytes = 0;
-        let fits = |(_, text): &&(usize, String)| {
-            bytes += text.len() + 1;
-            bytes <= USUAL_BYTES
-        };
-        let batch =
-            Vec::from_iter(rest.iter().take(limits::BATCH_EVENTS).take_while(fits).map(|(_, text)| &**text));
-        let mut request = Request::new(Method::POST, format!("/v1/spaces/{space}/events"))
-            .body(format!(r#"{{"events":[{}]}}"#, batch.join(",")))
-            .key(format!("{key}/{from_line}/{done}").into());
-        request.traceparent.clone_from(&traceparent);
-        let reply = client.call(&request).map_err(|error| stopped(error, done, rest, key))?;
-        if connection.json {
-            reply.parse::<Accepted>()?.events.iter().try_for_each(output::line)?;
+    let advice = |(done, tenant): &(usize, String)| repeat_advice(*done, key, tenant);
+    interruption::with_advice(advice, |note| {
+        while let rest @ [_, ..] = &events[done..] {
+            let batch = first_batch(rest);
+            let mut request = Request::new(Method::POST, format!("/v1/spaces/{space}/events"))
+                .body(format!(r#"{{"events":[{}]}}"#, batch.join(",")))
+                .key(format!("{key}/{from_line}/{done}").into());
+            request.traceparent.clone_from(&traceparent);
+            let tenant = || client.tenants.option_for(space);
+            let reply = client.learn_tenant(&request).and_then(|()| {
+                note((done, tenant()));
+                client.call(&request)
+            });
+            let reply = reply.map_err(|error| stopped(error, done, rest, key, &tenant()))?;
+            if connection.json {
+                reply.parse::<Accepted>()?.events.iter().try_for_each(output::line)?;
+            }
+            done += batch.len();
         }
-        done += batch.len();
-    }
+        Ok(())
+    })?;
     if connection.json { Ok(()) } else { output::line(format!("Events accepted: {done}")) }
 }
 
+fn first_batch(events: &[(usize, String)]) -> Vec<&str> {
+    let mut bytes = 0;
+    let fits = |(_, text): &&(usize, String)| {
+        bytes += text.len() + 1;
+        bytes <= USUAL_BYTES
+    };
+    events.iter().take(limits::BATCH_EVENTS).take_while(fits).map(|(_, text)| &**text).collect()
+}
+
+fn repeat_advice(done: usize, key: &str, tenant: &str) -> String {
+    format!("stopped after {done} events; to go on safely, repeat with --key {key}{tenant}")
+}
+
 /// Names the refused event's line, and says how to go on with `rest` so that nothing is posted twice.
-fn stopped(mut error: Error, done: usize, rest: &[(usize, String)], key: &str) -> Error {
+fn stopped(mut error: Error, done: usize, rest: &[(usize, String)], key: &str, tenant: &str) -> Error {
+    if is_refusal(&error, "wrong_tenant") {
+        return error.context(format!("stopped after {done} events, since the space has another tenant"));
+    }
     let is_final = !error.is::<NoAnswer>()
         && error.downcast_ref().is_some_and(|refusal: &Refusal| !refusal.may_have_taken_effect);
     if let Some(refusal) = error.downcast_mut::<Refusal>() {
@@ -75,11 +94,11 @@ fn stopped(mut error: Error, done: usize, rest: &[(usize, String)], key: &str) -
         }
     }
     error.context(match (is_final, rest[0].0) {
-        (false, _) => format!("stopped after {done} events; to go on safely, repeat with --key {key}"),
+        (false, _) => repeat_advice(done, key, tenant),
         (true, _) if done == 0 => "no event is accepted".into(),
         (true, line) => format!(
-            "the events before line {line} are accepted, and no others; once the cause is mended, go on with \
-             --from-line {line}"
+            "the events before line {line} are accepted, and no others; once the cause is mended, go on \
+             with{tenant} --from-line {line}"
         ),
     })
 }

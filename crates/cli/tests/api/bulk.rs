@@ -225,7 +225,7 @@ fn the_command_names_a_refused_line_and_goes_on_without_posting_twice() {
         space.command(&args).output().unwrap()
     };
     let refused = post(json!({ "program": "p", "stream": "nose" }), &[]);
-    assert_contains(stderr(&refused), "--from-line 1002: line 1102: ");
+    assert_contains(stderr(&refused), "with --tenant 0 --from-line 1002: line 1102: ");
     assert_eq!(stdout(&post(note(1_100, None), &["--from-line", "1002"])).trim(), "Events accepted: 101");
     assert_eq!(order(&space), (0..=1_100).collect::<Value>());
 }

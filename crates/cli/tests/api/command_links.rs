@@ -74,6 +74,21 @@ fn a_node_whose_certificate_is_not_trusted_is_passed_over() {
 }
 
 #[test]
+fn a_secure_connection_that_breaks_after_its_handshake_is_tried_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let serve = over_tls(dir.path(), vec![Vec::new(), response("200 OK", "1")]);
+    let node = address_of(move |stream, number| {
+        let mut plain = stream.try_clone().unwrap();
+        serve(stream, number);
+        if number == 0 {
+            plain.write_all(&response("502 Bad Gateway", "")).unwrap();
+        }
+    });
+    let mut get = get_from(&format!("https://{node}"));
+    assert_eq!(stdout(&get.env("SSL_CERT_FILE", dir.path().join("server.crt")).output().unwrap()), "1\n");
+}
+
+#[test]
 fn one_nodes_refusal_of_the_token_is_not_final() {
     let node = |status, body| {
         let address = address_of(move |mut stream, _| {
@@ -204,7 +219,17 @@ fn a_first_node_that_uses_up_all_patience_is_left_for_the_next() {
         let mut command = command_at(&format!("http://{first},http://{second}"), arguments);
         command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
     };
-    let [put, status, refused] = [
+    let balancer = address_of(|mut stream, number| {
+        read_head(&stream);
+        if number > 0 {
+            stream.write_all(&response("200 OK", r#"{"seq":1}"#)).unwrap();
+            stream.shutdown(Shutdown::Write).unwrap();
+        }
+        let _ = std::io::copy(&mut stream, &mut std::io::sink());
+    });
+    let mut behind_one_url = command_at(&format!("http://{balancer}"), &put);
+    let [second_try, put, status, refused] = [
+        behind_one_url.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap(),
         start(stalled(), good(), &put),
         start(stalled(), good(), &status),
         start(refusing, stalled(), &status),
@@ -212,4 +237,5 @@ fn a_first_node_that_uses_up_all_patience_is_left_for_the_next() {
     .map(|child| child.wait_with_output().unwrap());
     assert_eq!([stdout(&put), stdout(&status)], ["{\"seq\":1,\"nodes\":[]}\n"; 2]);
     assert_contains(stderr(&refused), "no majority");
+    assert_eq!(stdout(&second_try), "{\"seq\":1}\n");
 }

@@ -1,5 +1,9 @@
 //! `tidewell import` of plain records and CSV, as other tools write them.
 
+use std::net::TcpListener;
+use std::process::{Command, Stdio};
+
+use crate::command_links::command_at;
 use crate::shell::Shell;
 use crate::support::{assert_contains, stderr};
 
@@ -300,4 +304,41 @@ fn a_compressed_file_is_refused_as_such() {
     let shell = Shell::new();
     shell.write("rows.csv.gz", b"\x1f\x8b\x08\0\0\0\0\0\0\x03\x03\0\0\0\0\0\0\0\0\0");
     assert_contains(stderr(&shell.run("import rows.csv.gz")), "compressed with gzip");
+}
+
+#[test]
+fn a_resumed_import_writes_nothing_to_the_next_tenant() {
+    let shell = Shell::new();
+    let by_a_user = stopped_import(&shell);
+    let key = by_a_user.split(':').nth(2).unwrap();
+    let refused = stderr(&shell.run(&by_a_user.replace(key, &format!("01800000{}", &key[8..]))));
+    let by_the_admin = advised(&refused).remove(0);
+    shell.prints(&format!("spaces delete {} --yes", shell.space.name));
+    shell.prints("put u/3000 7");
+    for options in ["", " --tenant 1"] {
+        let said = stderr(&shell.run(&format!("{by_the_admin}{options}")));
+        assert!(said.contains("tenant") && advised(&said).is_empty(), "{said}");
+    }
+    assert_eq!(shell.prints("export").lines().count(), 1);
+}
+
+#[test]
+fn an_interrupted_import_or_post_says_how_to_go_on() {
+    let shell = Shell::new();
+    shell.write("a.csv", numbered(0..10));
+    shell.write("events", r#"{"program":"p","stream":"go"}"#);
+    let interrupted = |line: &str| {
+        let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+        let line = format!("{line} --tenant 0 --space {}", shell.space.name);
+        let url = format!("http://{}", silent.local_addr().unwrap());
+        let mut command = command_at(&url, &Vec::from_iter(line.split(' ')));
+        let child = command.current_dir(&shell.folder).stderr(Stdio::piped()).spawn().unwrap();
+        let _unanswered = silent.accept().unwrap();
+        assert!(
+            Command::new("sh").arg("-c").arg(format!("kill -INT {}", child.id())).status().unwrap().success()
+        );
+        stderr(&child.wait_with_output().unwrap())
+    };
+    assert_contains(interrupted("post --events events --key k"), "repeat with --key k --tenant 0");
+    assert_contains(shell.prints(&advised(&interrupted("import a.csv --triggers run"))[0]), "Imported 10");
 }

@@ -24,6 +24,7 @@ mod derived;
 mod documents;
 mod effects;
 mod events;
+mod exchanges;
 mod failed_restores;
 mod following;
 mod full_disk;

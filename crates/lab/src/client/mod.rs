@@ -277,7 +277,7 @@ impl Client {
         let mut backoff = FIRST_BACKOFF;
         loop {
             let last = match self.send(node_for(attempt), request).await {
-                Ok(response) if !response.is_retryable() => return Ok(response),
+                Ok(response) if response.is_final_for(request) => return Ok(response),
                 Ok(response) => response.to_string(),
                 Err(error) => error.to_string(),
             };

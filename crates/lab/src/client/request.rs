@@ -123,6 +123,17 @@ impl Response {
         matches!(self.status, 429 | 503)
     }
 
+    /// A proxy's own page may have any status, so it settles no write. What is too large is not passed on.
+    pub(super) fn is_final_for(&self, request: &Request) -> bool {
+        let is_keyed = request.headers.iter().any(|(name, _)| *name == "idempotency-key");
+        let is_nodes = || match self.status {
+            ..300 => self.body.starts_with(b"{\"") && self.body.trim_ascii_end().ends_with(b"}"),
+            413 | 414 | 431 => true,
+            _ => self.json().is_ok_and(|it: Value| it["error"]["code"].is_string()),
+        };
+        !self.is_retryable() && (!is_keyed || request.space().is_none() || is_nodes())
+    }
+
     /// The body, whatever the status.
     pub fn json<T: DeserializeOwned>(&self) -> anyhow::Result<T> {
         serde_json::from_slice(&self.body).with_context(|| format!("unexpected answer: {self}"))

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tidewell_model::era::SPACE_LEAP;
-use tidewell_model::{DocId, HashSet, Json, Seq};
+use tidewell_model::{DocId, HashSet, Json, Seq, Tenant};
 use ureq::http::Method;
 
 use super::records::{self, Record, Shape};
@@ -16,12 +16,17 @@ use super::resume::{Batch, Stop};
 use crate::client::{Client, Key, Refusal, Reply, fresh_key, is_refusal};
 use crate::commands::connection::InSpace;
 use crate::commands::docs::{Doc, Page};
-use crate::{input, output};
+use crate::{input, interruption, output};
 
 /// Well under a commit's limits, so that an import does not hold up the space's events.
 const BATCH_DOCS: usize = 2_000;
 /// With the JSON around them, under the 1 MiB that many proxies take.
 const BATCH_BYTES: usize = 1_000_000;
+const TENANT_GONE: &str = "the import cannot go on, since the space has another tenant";
+const GO_ON: &str = "to go on without writing any twice";
+
+/// The batch that is under way, the last known seq, and the tenant.
+type Place = (Batch, Seq, Option<Tenant>);
 
 #[derive(clap::Args)]
 #[command(after_help = "The whole file is checked before anything is written. \
@@ -64,22 +69,45 @@ impl Import {
         let mut left = VecDeque::from_iter(stop.map(|it| it.batch.clone()));
         let sent = stop.map_or(0, |it| it.batch.records.end);
         left.extend(stretches(&records, sent).map(|it| Batch::new(it, stop)));
-        let client = self.place.connection.open()?;
+        let mut client = self.place.connection.open()?;
+        if let Some(tenant) = stop.and_then(|it| it.tenant) {
+            let given = *client.tenants.given.get_or_insert(tenant);
+            ensure!(given == tenant, "--resume is of the tenant {tenant}, so {}", nothing());
+        }
         if self.triggers.is_none() {
             left.iter()
                 .try_for_each(|batch| self.check_fires_none(&client, &records[batch.records.clone()]))
                 .with_context(nothing)?;
         }
-        self.write(&client, &records, left)?;
-        self.check_still_there(&client, &records[..sent])
-            .context("the rest of the file has been imported")?;
+        let advice = |place: &Place| self.advice(&records, place.clone(), GO_ON);
+        interruption::with_advice(advice, |note| {
+            self.write(&client, &records, left, note)?;
+            self.check_still_there(&client, &records[..sent])
+                .context("the rest of the file has been imported")
+        })?;
         match self.place.connection.json {
             true => output::line(json!({ "imported": records.len() })),
             false => output::line(format!("Imported {} documents into {}", records.len(), self.place.space)),
         }
     }
 
-    fn write(&self, client: &Client, records: &[Record], mut left: VecDeque<Batch>) -> Result<()> {
+    fn advice(&self, records: &[Record], (batch, seq, tenant): Place, aim: &str) -> String {
+        let start = batch.records.start;
+        format!(
+            "stopped at line {}, after {start} documents; {aim}, run it again with `--resume {}`",
+            records[start].line,
+            Stop::at(batch, &self.place.space, records, seq, tenant)
+        )
+    }
+
+    fn write(
+        &self,
+        client: &Client,
+        records: &[Record],
+        mut left: VecDeque<Batch>,
+        note: &dyn Fn(Place),
+    ) -> Result<()> {
+        let tenant = || client.tenants.of_space(&self.place.space);
         let progress = output::progress("Importing", Some(records.len()));
         // A full space's refusal leaves the batch's key open, so no part of it may go under another.
         let is_over_a_limit = |error: &anyhow::Error| {
@@ -88,7 +116,11 @@ impl Import {
         // Any restore makes the space's seq leap.
         let mut known: Seq = 0;
         if let Some(stop) = &self.resume {
-            known = self.commit(client, b"{}".into(), fresh_key()).context("give the same --resume again")?;
+            note((stop.batch.clone(), stop.seq, tenant()));
+            known = self.commit(client, b"{}".into(), fresh_key(), || {}).map_err(|error| {
+                let is_gone = is_refusal(&error, "wrong_tenant");
+                error.context(if is_gone { TENANT_GONE } else { "give the same --resume again" })
+            })?;
             if known.abs_diff(stop.seq) >= SPACE_LEAP {
                 self.check_not_undone(client, records, 0..stop.batch.records.start, left.front(), known)?;
             }
@@ -101,7 +133,7 @@ impl Import {
             let is_too_large = |error: &anyhow::Error| {
                 is_over_a_limit(error) || is_refusal(error, "forbidden") && bytes > client.largest_body()
             };
-            match self.commit(client, body, batch.key.clone()) {
+            match self.commit(client, body, batch.key.clone(), || note((batch.clone(), known, tenant()))) {
                 Ok(seq) => {
                     if seq.abs_diff(known) >= SPACE_LEAP {
                         // A key outlasts a restore, and so its answer can be from before that.
@@ -115,6 +147,7 @@ impl Import {
                     left.push_front(Batch::new(start.midpoint(end)..end, self.resume.as_ref()));
                     left.push_front(Batch::new(start..start.midpoint(end), self.resume.as_ref()));
                 }
+                Err(error) if is_refusal(&error, "wrong_tenant") => return Err(error.context(TENANT_GONE)),
                 Err(error) => {
                     let is_too_old = is_refusal(&error, "key_expired");
                     // Its key would get that refusal again.
@@ -122,25 +155,23 @@ impl Import {
                     let batch = if is_final { Batch::new(start..end, None) } else { batch };
                     let aim = match is_too_old {
                         true => "it is too late to tell if more were written; to write all from that line",
-                        false => "to go on without writing any twice",
+                        false => GO_ON,
                     };
-                    return Err(error.context(format!(
-                        "stopped at line {}, after {start} documents; {aim}, run it again with `--resume {}`",
-                        records[start].line,
-                        Stop::at(batch, &self.place.space, records, known)
-                    )));
+                    return Err(error.context(self.advice(records, (batch, known, tenant()), aim)));
                 }
             }
         }
         Ok(())
     }
 
-    fn commit(&self, client: &Client, body: Vec<u8>, key: Key) -> Result<Seq> {
+    fn commit(&self, client: &Client, body: Vec<u8>, key: Key, before_sending: impl FnOnce()) -> Result<Seq> {
         #[derive(Deserialize)]
         struct Committed {
             seq: Seq,
         }
         let request = self.place.request(Method::POST, "commit").body(body).key(key);
+        client.learn_tenant(&request)?;
+        before_sending();
         Ok(client.call(&request)?.parse::<Committed>()?.seq)
     }
 
@@ -158,7 +189,8 @@ impl Import {
             let mut stored = stored.into_iter().flatten();
             let is_doubtful = |at: &usize| !stored.next().is_some_and(|doc| holds(&doc, &records[*at]));
             let Some(first) = stretch.clone().find(is_doubtful) else { continue };
-            let stop = |batch: Batch| Stop::at(batch, &self.place.space, records, seq);
+            let tenant = client.tenants.of_space(&self.place.space);
+            let stop = |batch: Batch| Stop::at(batch, &self.place.space, records, seq, tenant);
             let Record { line, id, .. } = &records[first];
             bail!(
                 "the space has been restored, or its stores have recovered, since line {line} was imported, and \

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::str::FromStr;
 
 use anyhow::{Result, bail};
-use tidewell_model::Seq;
+use tidewell_model::{Seq, Tenant};
 use uuid::Uuid;
 
 use super::records::Record;
@@ -39,11 +39,13 @@ pub(super) struct Stop {
     digest: u64,
     /// The last seq at which those records are known not to have been undone.
     pub seq: Seq,
+    /// Whose they are, unless the token says that.
+    pub tenant: Option<Tenant>,
 }
 
 impl Stop {
-    pub fn at(batch: Batch, space: &str, records: &[Record], seq: Seq) -> Self {
-        Self { digest: digest(space, &records[..batch.records.start]), batch, seq }
+    pub fn at(batch: Batch, space: &str, records: &[Record], seq: Seq, tenant: Option<Tenant>) -> Self {
+        Self { digest: digest(space, &records[..batch.records.start]), batch, seq, tenant }
     }
 
     pub fn fits(&self, space: &str, records: &[Record]) -> bool {
@@ -64,8 +66,9 @@ fn digest(space: &str, records: &[Record]) -> u64 {
 
 impl Display for Stop {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { batch: Batch { records, key }, digest, seq } = self;
-        write!(f, "{}:{}:{key}:{digest:x}:{seq}", records.start, records.end)
+        let Self { batch: Batch { records, key }, digest, seq, tenant } = self;
+        write!(f, "{}:{}:{key}:{digest:x}:{seq}", records.start, records.end)?;
+        tenant.iter().try_for_each(|tenant| write!(f, ":{tenant}"))
     }
 }
 
@@ -73,11 +76,12 @@ impl FromStr for Stop {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let [start, end, key, digest, seq] = Vec::from_iter(text.split(':'))[..] else {
+        let [start, end, key, digest, seq, ref tenant @ ..] = Vec::from_iter(text.splitn(6, ':'))[..] else {
             bail!("copy it from the error of the import that stopped")
         };
         let batch =
             Batch { records: start.parse()?..end.parse()?, key: key.parse::<Uuid>()?.to_string().into() };
-        Ok(Self { batch, digest: u64::from_str_radix(digest, 16)?, seq: seq.parse()? })
+        let tenant = tenant.first().map(|it| it.parse()).transpose()?;
+        Ok(Self { batch, digest: u64::from_str_radix(digest, 16)?, seq: seq.parse()?, tenant })
     }
 }
