@@ -43,6 +43,8 @@ export interface Attempt {
   caller: Caller;
   tenant: number | undefined;
   patienceMs: number;
+  /** No other node can then show that this one is silent. */
+  isToOnlyUrl: boolean;
   /** Only an answer over HTTP has one. */
   needsDate: boolean;
   /** From here on it may take effect. A large body may be sent more than once. */
@@ -171,8 +173,12 @@ export class Carrier {
       const { length } = body ?? "";
       const answer = await (length < LARGE_BODY
         ? within(attempt.patienceMs, stop, exchange)
-        : this.#uploads.carry(attempt.patienceMs + length / SLOWEST_LINK, stop, exchange, (it) =>
-            isConclusive(it, gives),
+        : this.#uploads.carry(
+            attempt.patienceMs + length / SLOWEST_LINK,
+            stop,
+            exchange,
+            (it) => isConclusive(it, gives),
+            attempt.isToOnlyUrl,
           ));
       isUp = answer.status < 500;
       return answer;

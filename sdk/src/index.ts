@@ -2,6 +2,7 @@ export * from "./client.js";
 export type * from "./context.js";
 export * from "./errors.js";
 export { parse, stringify } from "./json.js";
+export { ExactNumber } from "./numbers.js";
 export type { Page, Pages, PagesOptions, PagesWatch, Row } from "./pages.js";
 export * from "./program.js";
 export type * from "./remote.js";

@@ -31,6 +31,9 @@ const NODE_PATIENCE_MS = 10_000;
 const TOKEN_BYTES = 32 * 1024 - 64;
 const SUBJECT_BYTES = 9 * 1024 * 1024 - 64;
 const DELETED = /^the space "[^"]*" is being deleted/;
+const OTHER_USER = "the query is watched for another user";
+const UNTIMELY = /has expired|not valid yet/;
+const LONGEST_STAY_AT_A_FULL_NODE_MS = 300_000;
 const SOURCE_HANGS = "the token function has not answered";
 
 /** Whether a node has ended a watch for what a deploy or a later load may mend. A space's deletion is final. */
@@ -87,6 +90,11 @@ export class Live {
   #tokenlessSince: number | undefined;
   /** The source's last error, which may come after its link was given up. */
   #tokenError: Error | undefined;
+  /** Since when nodes have found the source's tokens too old or too young. */
+  #untimelySince: number | undefined;
+  /** The watches that have found no room, and how long a link stays at a node that has none. */
+  readonly #crowdedOut = new Set<Watch>();
+  #stayMs = OVERLOAD_PAUSE_MS;
   #wasStale = false;
   /** The last link never answered its token, as with a WebSocket that opens but carries nothing. */
   #wasMute = false;
@@ -133,11 +141,12 @@ export class Live {
     if (this.#held.delete(watch)) return;
     const { id, stopWaiting } = this.#watches.get(watch) ?? {};
     this.#watches.delete(watch);
+    this.#crowdedOut.delete(watch);
     watch.stop();
     stopWaiting?.();
     if (this.#watches.size === 0) {
       this.#disconnect();
-      this.#rebuffs = this.#tokenlessSince = this.#tokenError = undefined;
+      this.#rebuffs = this.#tokenlessSince = this.#untimelySince = this.#tokenError = undefined;
     } else if (id && this.#link?.sent.delete(id)) {
       this.#link.channel?.cancel(id);
     }
@@ -265,7 +274,8 @@ export class Live {
     else if (message.status) this.#ended(link, watch, message);
     else if (link.takesOlder || !watch.isAheadOf(message)) {
       if (!watch.isLive) link.progressedAt = now();
-      this.#rebuffs = undefined;
+      this.#rebuffs = this.#untimelySince = undefined;
+      this.#crowdedOut.delete(watch);
       if (message.seq > this.newestSeq || watch.isAheadOf(message)) this.newestSeq = message.seq;
       if (watch.tenant === undefined) {
         const { tenant = 0 } = message;
@@ -288,6 +298,11 @@ export class Live {
     link.sent.delete(id);
     if (status === 503 && now() > (link.progressedAt ?? -Infinity) + NODE_PATIENCE_MS) {
       this.#drop(link, error);
+    } else if (status === 429 && this.#leavesFullNode(link, watch)) {
+      this.#drop(link, error);
+    } else if (status === 403 && error.message === OTHER_USER) {
+      this.#subscribe(link, watch);
+      watch.interrupt(error);
     } else if (status === 429 || status === 503 || mayPass(watch, error)) {
       this.#rebuffs?.allowRenewal();
       const again = () => link === this.#link && link.token && this.#subscribe(link, watch);
@@ -300,12 +315,30 @@ export class Live {
     }
   }
 
+  /** Each node has its own room for watches. A move interrupts all of them, so moves grow rarer while it is in vain. */
+  #leavesFullNode(link: Link, watch: Watch): boolean {
+    if (this.#crowdedOut.size === 0) this.#stayMs = OVERLOAD_PAUSE_MS;
+    const isRepeat = this.#crowdedOut.has(watch);
+    this.#crowdedOut.add(watch);
+    if (!isRepeat || this.nodes.count === 1 || now() - link.startedAt < this.#stayMs) return false;
+    this.#stayMs = Math.min(2 * this.#stayMs, LONGEST_STAY_AT_A_FULL_NODE_MS);
+    return true;
+  }
+
   #refused(link: Link, error: Error): void {
     if (link !== this.#link) return;
     this.#rebuffs ??= new Rebuffs(this.nodes, this.tokens);
     const next = this.#rebuffs.add(link.url, link.token ?? "");
-    if (next === "final") this.#failAll(error);
-    else this.#reconnect(link, error, next === "leave");
+    if (next !== "final") this.#reconnect(link, error, next === "leave");
+    else if (this.#awaitsTimelyToken(link, error)) this.#reconnect(link, error);
+    else this.#failAll(error);
+  }
+
+  /** A source whose clock is a little off has as long to give a good token as one that fails. */
+  #awaitsTimelyToken(link: Link, { message }: Error): boolean {
+    if (!UNTIMELY.test(message) || !this.tokens.discard(link.token ?? "")) return false;
+    this.#untimelySince ??= now();
+    return now() - this.#untimelySince < this.tokenPatienceMs;
   }
 
   #reviewPatience(link: Link): void {

@@ -7,7 +7,7 @@ import { EventFailedError, PendingError, RequestError, UnavailableError } from "
 import { call, type Done, type EventRequest, follow, WAIT_SLICE_MS } from "./events.js";
 import type { Live } from "./live.js";
 import { Order, type Turn } from "./order.js";
-import { newAborter } from "./platform.js";
+import { dateOfKey, newAborter } from "./platform.js";
 import { Recent } from "./recent.js";
 import { finalRefusals } from "./refusal.js";
 import type { Optimistic } from "./remote.js";
@@ -32,6 +32,8 @@ interface Open {
   turn: Turn;
   /** While it shows. */
   edit: Edit | undefined;
+  /** Until a node has said that the watches' states lack the event. */
+  withheld?: Edit | undefined;
   /** The application's calls that wait for it. */
   waiters: number;
   /** The application has been told that the outcome is unknown. */
@@ -54,6 +56,7 @@ export class Optimism {
   readonly #left = new Set<Open>();
   readonly #committed = new Recent<true>(MOST_COMMITTED_KEYS);
   readonly #order = new Order();
+  readonly #madeAt = Date.now();
   /** Edits that have yet to reach every watch. */
   readonly #arriving: Edit[] = [];
 
@@ -94,11 +97,13 @@ export class Optimism {
     this.#tend();
   }
 
-  /** Under a key from elsewhere, the event may have committed long ago. Its edit then shows until the answer. */
+  /** Under a key that may be older than this client, the event may have committed long ago. */
   #begin(program: string, request: EventRequest, optimistic: Optimistic, { caller }: Terms): Open {
     const edit = new Edit(program, optimistic, this.live.newestSeq);
     const [turn, mayHaveRun] = [this.#order.join(program), this.transport.isOpen(request.key)];
-    const open: Open = { request, caller, turn, edit: mayHaveRun ? undefined : edit, waiters: 0 };
+    const isNew = request.onNewKey !== undefined || (dateOfKey(request.key) ?? 0) >= this.#madeAt;
+    const open: Open = { request, caller, turn, edit: isNew && !mayHaveRun ? edit : undefined, waiters: 0 };
+    if (!isNew) open.withheld = edit;
     this.#open.set(request.key, open);
     request.onNewKey &&= (key) => {
       // The order of the entries is that of the edits.
@@ -109,6 +114,7 @@ export class Optimism {
       edit.absentThrough = this.live.newestSeq;
     });
     if (open.edit) this.#show(open.edit);
+    else if (open.withheld && !this.live.isEmpty) void this.#inquire(open);
     return open;
   }
 
@@ -177,15 +183,28 @@ export class Optimism {
       if (status === "accepted") this.#noteAbsence(open, seqAtAsking);
       else this.#hide(open, commitSeq);
       open.inquiryAt = 0;
+      // A newer state has come meanwhile.
+      if (open.withheld && !this.#showsLaterEdit(open)) void this.#inquire(open);
     } catch {
       open.inquiryAt = now() + INQUIRY_PAUSE_MS;
     }
   }
 
-  #noteAbsence({ edit }: Open, throughSeq: number): void {
+  #noteAbsence(open: Open, throughSeq: number): void {
+    const { edit, withheld } = open;
+    if (withheld && throughSeq >= this.live.newestSeq && !this.#showsLaterEdit(open)) {
+      [open.edit, open.withheld] = [withheld, undefined];
+      withheld.absentThrough = Math.max(withheld.absentThrough, throughSeq);
+      this.#show(withheld);
+    }
     if (!edit) return;
     edit.absentThrough = Math.max(edit.absentThrough, throughSeq);
     this.live.each((watch) => watch.review(edit));
+  }
+
+  #showsLaterEdit(open: Open): boolean {
+    const all = [...this.#open.values()];
+    return all.slice(all.indexOf(open)).some(({ edit }) => edit);
   }
 
   /** Only a node's last word ends a call, or the application's, if it `givesUp` one that is not accepted. */
@@ -261,7 +280,7 @@ export class Optimism {
     try {
       await this.transport.request(barOf(open.request), terms);
     } catch (error) {
-      if (!isRefusal(error)) throw error;
+      if (!isRefusal(error) || mayBeLifted(error)) throw error;
       open.isAccepted = error instanceof RequestError && error.code === "key_reused";
     }
     // A repeat of one that has been accepted only asks for its outcome.
@@ -275,6 +294,7 @@ export class Optimism {
 
   #hide(open: Open, commitSeq?: number): void {
     const { edit } = open;
+    open.withheld = undefined;
     if (!edit) return;
     [open.edit, edit.commitSeq] = [undefined, commitSeq];
     this.live.each((watch) => (commitSeq === undefined ? watch.dropEdit(edit) : watch.review(edit)));
@@ -295,6 +315,12 @@ function isProxysRefusal(error: unknown): boolean {
   const cause = error instanceof UnavailableError && error.cause;
   if (!(cause instanceof RequestError) || finalRefusals.has(cause)) return false;
   return cause.status < 500 && cause.status !== 408 && cause.status !== 429;
+}
+
+/** Whether a copy that is still on its way may find the cause gone. An old token and a former tenant stay so. */
+function mayBeLifted(error: unknown): boolean {
+  if (error instanceof UnavailableError) return mayBeLifted(error.cause);
+  return error instanceof RequestError && (error.status === 413 || error.code === "load_failed");
 }
 
 /** Whether asking again would tell no more. */

@@ -103,6 +103,8 @@ export class PagedList implements PagesWatch {
   readonly #remains = new Map<string, Remains>();
   /** The seqs at which searches did not find rows. A stretch that is behind may yet bring them. */
   readonly #gone = new Recent<number>(MOST_GONE);
+  /** Where rows were last committed, by id. */
+  #homes = new Recent<{ key: Key; page: Page }>(MOST_GONE);
   /** What was shown last, with the leavers that edits hide. */
   #placed: Row[] = [];
   readonly #aborter = newAborter();
@@ -202,6 +204,7 @@ export class PagedList implements PagesWatch {
       const isSound = ({ watch }: Stretch) =>
         !watch.isLacking && (!watch.committed || isList(watch.committed.docs.get(this.source.id)?.value));
       const isLive = this.#stretches.every(({ watch }) => watch.isCurrent);
+      if (this.#stretches.every(isSound) && this.#hasTurned()) return this.#beginAgain();
       if (this.#stretches[0]?.rows && this.#stretches.every(isSound)) {
         this.#noteLeavers();
         this.#stretches = this.#stretches.flatMap((stretch) => this.#reshape(stretch));
@@ -212,6 +215,30 @@ export class PagedList implements PagesWatch {
       }
       if (isLive && this.#stretches.length > 0) this.#setLive(true);
     });
+  }
+
+  /** Under one order a row's id and key settle its stretch. So if it is in another, the query has changed its order. */
+  #hasTurned(): boolean {
+    for (const stretch of this.#stretches) {
+      const rows = this.#committedRows(stretch) ?? [];
+      for (const { id, key } of rows === stretch.noted ? [] : rows) {
+        const home = this.#homes.get(id);
+        const isElsewhere =
+          home && home.page !== stretch.page && this.#stretches.some((it) => it.page === home.page);
+        if (isElsewhere && isEqual(home.key, key)) return true;
+        this.#homes.set(id, { key, page: stretch.page });
+      }
+    }
+    return false;
+  }
+
+  #beginAgain(): void {
+    const old = this.#stretches;
+    this.#homes = new Recent(MOST_GONE);
+    this.#stretches = [this.#open({ limit: this.#size + 1 })];
+    for (const { watch } of old) this.source.stop(watch);
+    this.#leavers.clear();
+    this.#dropRemains();
   }
 
   #committedRows({ watch }: Stretch): Row[] | undefined {

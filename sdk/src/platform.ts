@@ -23,6 +23,12 @@ export function newKey(msecs?: number): string {
   return v7({ msecs, random: Uint8Array.from({ length: 16 }, () => Math.random() * 256) });
 }
 
+/** When it was made, if it is a UUIDv7. */
+export function dateOfKey(key: string): number | undefined {
+  const [, high, low] = /^([\da-f]{8})-([\da-f]{4})-7[\da-f]{3}-/i.exec(key) ?? [];
+  return high ? Number.parseInt(high + low, 16) : undefined;
+}
+
 export function headersOf(fields: Record<string, string>): HeadersInit {
   return host.Headers ? new host.Headers(fields) : fields;
 }

@@ -17,6 +17,8 @@ const WITNESSES = 3;
 /** Uploads may keep all questions but a WebSocket out, and Chrome holds a new one back for up to 5 s. */
 const MORE_GRACE_FOR_UPLOADS_MS = 6000;
 
+const CONNECTIONS_OF_A_BROWSER = 6;
+
 export class SilenceError extends Error {}
 
 interface Waiter {
@@ -33,6 +35,7 @@ interface Vigil {
 
 export class Lookout {
   readonly #vigils = new Map<string, Vigil>();
+  readonly #swept = new Set<string>();
 
   constructor(
     private readonly nodes: Nodes,
@@ -87,6 +90,23 @@ export class Lookout {
     } finally {
       end();
     }
+  }
+
+  /**
+   * A connection has died unseen, and so may a browser's idle ones have. Each would cost an attempt, so questions use
+   * them all up at once.
+   */
+  sweep(url: string): void {
+    if (!hasFewConnections() || this.#swept.has(url)) return;
+    const [{ fetch }, aborter] = [this.network, newAborter()];
+    const ask = async () =>
+      (await fetch(`${url}/healthz`, { signal: aborter.signal, cache: "no-store" })).text();
+    this.#swept.add(url);
+    const cancel = after(LOST_MS, () => aborter.abort());
+    void Promise.allSettled(Array.from({ length: CONNECTIONS_OF_A_BROWSER }, ask)).then(() => {
+      cancel();
+      this.#swept.delete(url);
+    });
   }
 
   #inquire(url: string, vigil: Vigil): void {

@@ -126,7 +126,7 @@ export class Transport {
       mayBeRepeated = !(error instanceof RequestError) && (isTimeout(error) || this.#openKeys.has(key ?? ""));
       if (signal?.aborted && !trail.unanswered) throw error;
       if (isTimeout(error)) throw new UnavailableError(key, trail.failure ?? error);
-      if (error instanceof RequestError && SETTLED_BY_KEY.includes(error.code)) trail.unanswered = false;
+      if (trail.isSettled) trail.unanswered = false;
       if (!trail.unanswered || key === undefined) throw error;
       throw new UnavailableError(key, error);
     } finally {
@@ -188,7 +188,8 @@ export class Transport {
   async #repeat(request: Request, trail: Trail, stop: Stop): Promise<Untyped> {
     const { caller } = trail;
     const space = this.tenants.unknownFor(request);
-    if (space) await this.#learnTenant(space, trail, stop);
+    if (space)
+      await this.#learnTenant(space, trail, stop).catch((error) => Promise.reject(unsent(request, error)));
     const tenant = this.tenants.of(request);
     // Its first token settles for whom it is made, which must not wait for its turn.
     if (request.after) await Promise.all([caller.token(), request.after]);
@@ -216,6 +217,7 @@ export class Transport {
         caller,
         tenant,
         patienceMs,
+        isToOnlyUrl: this.nodes.count === 1,
         needsDate,
         onSent,
         onLife: () => this.lookout.hear(url),
@@ -226,6 +228,7 @@ export class Transport {
         : carry(stop)
       ).catch((error) => {
         if (isTimeout(error)) attemptMs *= 2;
+        if (isTimeout(error) && !stop.isStopped) this.lookout.sweep(url);
         if (error instanceof SilenceError) moves++;
         trail.failure = new Error(`${url}: ${error?.cause?.message ?? error?.message}`, { cause: error });
       });
@@ -250,7 +253,8 @@ export class Transport {
           if (needsDate || redate(request, answer)) continue;
         }
         const { kept, code } = answer.body?.error ?? {};
-        const openKey = kept || SETTLED_BY_KEY.includes(code) ? undefined : request.key;
+        trail.isSettled = kept || SETTLED_BY_KEY.includes(code);
+        const openKey = trail.isSettled ? undefined : request.key;
         if (answer.status !== 401) throw finalRefusal(answer, openKey);
         rebuffs ??= new Rebuffs(this.nodes, this.tokens);
         // A token that grew old in a queue or on a slow link says nothing of the next.
@@ -285,6 +289,8 @@ interface Turn {
 /** What the attempts so far have left open. */
 interface Trail {
   unanswered: boolean;
+  /** By a refusal that is stored under the key, and so holds for every attempt. */
+  isSettled?: boolean;
   caller: Caller;
   failure?: unknown;
 }
@@ -302,6 +308,12 @@ function finalRefusal({ status, body }: Answer, openKey?: string): RequestError 
   const error = refusal(status, body?.error, openKey);
   finalRefusals.add(error);
   return error;
+}
+
+/** The question for the tenant has no key, so its refusal tells nothing of an earlier write under the request's. */
+function unsent({ key, onNewKey }: Request, error: unknown): unknown {
+  if (!(error instanceof RequestError) || key === undefined || onNewKey) return error;
+  return finalRefusal({ status: error.status, body: { error } }, key);
 }
 
 function checkKey({ key }: Request): void {

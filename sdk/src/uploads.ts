@@ -1,9 +1,12 @@
 // Requests with large bodies.
 import type { Nodes } from "./nodes.js";
-import { after, Stop, within } from "./timing.js";
+import { after, LOST_MS, Stop, within } from "./timing.js";
 
 /** A browser has six connections to a node. If uploads took them all, every other request would wait. */
 const UPLOADS_TO_A_NODE = 4;
+
+/** A body that a slow link needs long for gets one short try on another connection, which a fast link carries. */
+const TRIAL = { afterMs: LOST_MS + 3000, forMs: 5000 };
 
 /** By node. All of a page's clients share its connections. */
 const underWay = new Map<string, number>();
@@ -52,12 +55,13 @@ export class Uploads {
   /** For each, what begins its double. */
   readonly #overdue = new Set<() => void>();
 
-  /** A double's answer is passed over unless it `counts`. */
+  /** A double's answer is passed over unless it `counts`. `mayTry` allows a trial. */
   carry<Result>(
     patienceMs: number,
     outer: Stop,
     send: (stop: Stop, renew: () => void) => Promise<Result>,
     counts: (result: Result) => boolean,
+    mayTry: boolean,
   ): Promise<Result> {
     const [first, second] = [new Stop(), new Stop()];
     let [cancel, double, hasDouble] = [() => {}, () => {}, false];
@@ -77,9 +81,14 @@ export class Uploads {
         for (let ms = patienceMs; !second.isStopped; ms *= 2)
           await within(ms, second, overtake).catch(() => {});
       };
+      const trial = () => within(TRIAL.forMs, second, overtake).catch(() => {});
       const renew = () => {
         cancel();
-        cancel = after(patienceMs, () => this.#overdue.add(double) && this.#doubleOldest());
+        const timers = [after(patienceMs, () => this.#overdue.add(double) && this.#doubleOldest())];
+        if (mayTry && patienceMs > TRIAL.afterMs + TRIAL.forMs) timers.push(after(TRIAL.afterMs, trial));
+        cancel = () => {
+          for (const end of timers) end();
+        };
       };
       renew();
       send(first, renew).then(resolve, reject);

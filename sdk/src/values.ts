@@ -1,9 +1,13 @@
 // JSON values that keep their identity while they are equal, so that a page redraws only what has changed.
 import type { Untyped } from "./context.js";
+import { ExactNumber } from "./numbers.js";
 
 /** An edit may give such as a Date, whose fields say nothing of its value. */
 const isComposite = (value: Untyped): boolean =>
-  typeof value === "object" && value !== null && typeof value.toJSON !== "function";
+  typeof value === "object" &&
+  value !== null &&
+  typeof value.toJSON !== "function" &&
+  !(value instanceof ExactNumber);
 
 export function copyOf(value: Untyped): Untyped {
   if (!isComposite(value)) return value;
@@ -16,6 +20,7 @@ export function copyOf(value: Untyped): Untyped {
 /** The order of fields counts, since a page can show it. */
 export function isEqual(a: Untyped, b: Untyped): boolean {
   if (a === b) return true;
+  if (a instanceof ExactNumber) return b instanceof ExactNumber && a.text === b.text;
   if (!isComposite(a) || !isComposite(b) || Array.isArray(a) !== Array.isArray(b)) return false;
   if (Array.isArray(a)) return a.length === b.length && a.every((row, at) => isEqual(row, b[at]));
   const keys = Object.keys(b);

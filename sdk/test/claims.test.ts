@@ -82,3 +82,20 @@ test("the test kit gives a client claims", async (t) => {
   const client = kit.client("a", "ada", { claims: { role: "editor" } });
   assert.deepEqual(await client.program("whoami").query("role"), ["editor", 0]);
 });
+
+test("a watched query goes on for the next user of its client's token", async (t) => {
+  const { sign } = await open("next-user");
+  const seen: unknown[] = [];
+  let user = "guest";
+  const client = cluster.client("next-user", { token: () => sign(user, { role: user }, 8) });
+  t.after(() => client.close());
+  const note = (it: unknown) => void seen.push(it);
+  client.program("whoami").watchQuery("role", null, note, { onError: note });
+  await eventually("the guest's result", () => seen[0]);
+  user = "ada";
+  await eventually("another", () => seen[1]);
+  assert.deepEqual(seen, [
+    ["guest", 0],
+    ["ada", 0],
+  ]);
+});

@@ -12,7 +12,7 @@ import {
 import { type Right, signToken } from "tidewell/server";
 import WebSocket from "ws";
 import type Sample from "./sample.js";
-import { Cluster, eventually } from "./support.js";
+import { Cluster, eventually, unkept } from "./support.js";
 
 const cluster = await Cluster.start(1, 1);
 const signingKey = await cluster.command("token", "--signing-key");
@@ -137,9 +137,10 @@ test("an unknown outcome is never reported as a refusal, and can be repeated und
   assert.equal(await sample.get("double"), 2);
 });
 
-test("a missing program is no final refusal while an earlier attempt may still arrive", async () => {
+test("a refusal that is not kept is not final while an earlier attempt may still arrive", async () => {
   let attempts = 0;
-  const { client } = await open({ tenant: 0, fetch: lossy(() => ++attempts === 1) });
+  const loseFirst = lossy(() => ++attempts === 1);
+  const { client } = await open({ tenant: 0, fetch: (url, init) => unkept(loseFirst(url, init)) });
   const post = () => client.program("later").call("add", null);
   const error = await post().catch((error) => error);
   assert.ok(error instanceof UnavailableError && error.cause instanceof RequestError);

@@ -1,10 +1,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Client, parse, stringify } from "tidewell";
+import { Client, ExactNumber, parse, stringify } from "tidewell";
+import { ROOT, run } from "./support.js";
 
 test("integers beyond 2^53 are BigInts, and nothing else is", () => {
   const text =
-    '[9007199254740992,9007199254740993,-9007199254740993,0.12345678901234567,1e+21,"9007199254740993",' +
+    '[9007199254740992,9007199254740993,-9007199254740993,0.12345678901234566,1e+21,"9007199254740993",' +
     '{"9007199254740993":"\\"9007199254740993\\\\"}]';
   const expected = [
     2 ** 53,
@@ -18,6 +19,33 @@ test("integers beyond 2^53 are BigInts, and nothing else is", () => {
   assert.deepEqual(parse(stringify(parse(text))), parse(text));
   assert.equal(parse("18446744073709551616"), 2n ** 64n);
   assert.equal(stringify([2n ** 64n, 2 ** 64, 5n]), "[18446744073709551616,1.8446744073709552e+19,5]");
+});
+
+test("a number that would be rounded keeps its text, and no other spelling does", () => {
+  for (const text of [
+    "0.12345678901234567",
+    "9007199254740993.50",
+    "1e999",
+    "-1E-999",
+    "7".repeat(300_001),
+  ]) {
+    const [number] = parse(`[${text}]`);
+    assert.ok(number instanceof ExactNumber);
+    assert.deepEqual([+number, `${number}`, stringify({ number })], [+text, text, `{"number":${text}}`]);
+  }
+  const plain = "[1.500000000000000000,100e298,0e999,0.000000000000000000001,5e-324]";
+  assert.deepEqual(parse(plain), JSON.parse(plain));
+  for (const bad of ["[01e999]", "{1e999:1}", '["1e999]', "[1e999.5]"])
+    assert.throws(() => parse(bad), SyntaxError);
+  assert.throws(() => new ExactNumber('1,"a":2'), TypeError);
+});
+
+test("a long text with one large number needs little memory", async () => {
+  const code = `import { parse } from "./sdk/src/json.ts";
+    const row = JSON.stringify({ text: "some words ".repeat(700) });
+    console.log(parse(\`[\${Array(2000).fill(row)},1700000000000000,9007199254740993]\`).length);`;
+  const flags = ["--max-old-space-size=200", "--import=tsx", "--input-type=module", "--eval", code];
+  assert.equal(await run(process.execPath, flags, ROOT), "2002");
 });
 
 test("__proto__ stays a plain key", () => {

@@ -6,7 +6,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { isDeepStrictEqual } from "node:util";
 import pg from "pg";
-import { Client, stringify } from "tidewell";
+import { Client, parse, stringify } from "tidewell";
 import { Admin } from "tidewell/server";
 import { startPostgres } from "./postgres.js";
 import {
@@ -60,7 +60,8 @@ test("PostgreSQL stays equal to 300 tenants through faults, splits, imports, a r
 
   for (const client of clients) await client.commit({ set: { name: client.space, "slot/0": 0, at: 0 } });
   for (const space of names.slice(0, 20)) await admin.deploy(space, "p", { source: PROGRAM });
-  await clients[0]?.put("odd \\0 \0 id", { text: "\0 ' \\", large: 2n ** 64n + 1n });
+  const odd = parse("[1e999,0.1234567890123456789]");
+  await clients[0]?.put("odd \\0 \0 id", { text: "\0 ' \\", large: 2n ** 64n + 1n, odd });
   await new Client({ ...access, space: "internal" }).put("secret", 1);
   await tidewell("feeds add warehouse --prefix t- --keep 7d");
 

@@ -4,7 +4,7 @@ import type { AddressInfo } from "node:net";
 import { after, type TestContext, test } from "node:test";
 import { Client, UnavailableError } from "tidewell";
 import WebSocket, { WebSocketServer } from "ws";
-import { Cluster, eventually } from "./support.js";
+import { Cluster, eventually, PATIENCE_MS, unkept } from "./support.js";
 
 const cluster = await Cluster.start(1, 1);
 after(() => cluster.stop());
@@ -54,7 +54,7 @@ test("a repeat under the key of an unknown outcome is not said to have changed n
   let isLossy = true;
   const client = await open(t, {
     tenant: 0,
-    fetch: (url, init) => (isLossy ? Promise.reject(controller.abort()) : fetch(url, init)),
+    fetch: (url, init) => (isLossy ? Promise.reject(controller.abort()) : unkept(fetch(url, init))),
   });
   let controller = new AbortController();
   let key = "k";
@@ -84,7 +84,7 @@ test("a key that is left open during another call under it stays open when that 
       // The other call begins and ends within this attempt.
       first ??= assert.rejects(post(controller.signal), UnavailableError);
       await first;
-      return fetch(url, init);
+      return unkept(fetch(url, init));
     },
   });
   const post = (signal?: AbortSignal) => client.program("later").post("add", null, { key: "k", signal });
@@ -259,4 +259,37 @@ test("requests fall back to HTTP also after a WebSocket has worked", async (t) =
     await burst();
     return sockets.length === before;
   });
+});
+
+/** The first state of a watch at these nodes. */
+function firstState(t: TestContext, url: string[], token: string | (() => string)) {
+  const client = new Client({ url, space: "s", token, WebSocket, timeoutMs: PATIENCE_MS });
+  t.after(() => client.close());
+  return new Promise((resolve, onError) => client.watch({ ids: ["a"] }, resolve, { onError }));
+}
+
+const stateFor = (id: number) => JSON.stringify({ id, seq: 1, reset: true, docs: [] });
+
+test("a watch outlasts a token function that renews late", async (t) => {
+  let asked = 0;
+  const url = await pretendNode(t, ({ id, token }, socket) => {
+    if (token?.endsWith("old")) socket.close(4401, EXPIRED.error.message);
+    else socket.send(token ? JSON.stringify({ id, status: 200 }) : stateFor(id));
+  });
+  await firstState(t, [url], () => `e30.e30.${++asked < 5 ? "old" : "new"}`);
+  assert.equal(asked, 5);
+});
+
+test("a watch leaves a node that has no room for it", async (t) => {
+  const body = { error: { code: "overloaded", message: "no room for watches", retryable: true } };
+  const reached: number[] = [];
+  const node = (number: number) =>
+    pretendNode(t, ({ id, watch }, socket) => {
+      if (!watch) return socket.send(JSON.stringify({ id, status: 200 }));
+      reached.push(number);
+      if (reached.length > 5) socket.send(JSON.stringify({ id, status: 400, body }));
+      else socket.send(number === reached[0] ? JSON.stringify({ id, status: 429, body }) : stateFor(id));
+    });
+  await firstState(t, [await node(0), await node(1)], "t");
+  assert.notEqual(reached.at(-1), reached[0]);
 });

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { after, type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Optimistic, RejectedError, UnavailableError } from "tidewell";
+import { v7 } from "uuid";
 import WebSocket from "ws";
 import { pretendNode } from "./pretend.js";
 import type Sample from "./sample.js";
@@ -155,6 +156,7 @@ for (const [way, Socket] of [
     link.post = () => Promise.reject(new Error("lost"));
     link.dropsOthers = Socket === WebSocket;
     const call = sample.call("add", { by: 1 }, { optimistic: adding(1), key: "a+b&c%20#" });
+    await allShow(1);
     await other.put("count", 20);
     await allShow(21);
     let hasArrived = false;
@@ -227,7 +229,8 @@ for (const lost of ["request", "answer"]) {
       if (lost === "answer") await send();
       throw new Error("lost");
     };
-    const add = () => sample.call("add", { by: 5 }, { optimistic: adding(5), key: "k", timeoutMs: 300 });
+    const key = v7();
+    const add = () => sample.call("add", { by: 5 }, { optimistic: adding(5), key, timeoutMs: 300 });
     await assert.rejects(add(), UnavailableError);
     await assert.rejects(add(), UnavailableError);
     link.post = (send) => send();
@@ -249,6 +252,19 @@ test("a repeat adds no edit after the client has pursued the call to its end", a
   await allShow(7);
   assert.equal(await sample.call("add", { by: 5 }, { optimistic, key }), 5);
   await hasShown(0, 5, 7);
+});
+
+test("a repeat adds no edit for what another client has done under its key", async (t) => {
+  const { sample, other, allShow, hasShown } = await open(t);
+  for (const [key, count] of [
+    ["k", 5],
+    [v7({ msecs: Date.now() - 3_600_000 }), 10],
+  ] as const) {
+    await other.program("sample").call("add", { by: 5 }, { key });
+    await allShow(count);
+    assert.equal(await sample.call("add", { by: 5 }, { optimistic: adding(5), key }), count);
+  }
+  await hasShown(0, 5, 10);
 });
 
 test("the edit of a listener's call follows the one that the listener was shown", async (t) => {

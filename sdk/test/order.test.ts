@@ -28,13 +28,14 @@ async function open(t: TestContext, expiresInSeconds = 900) {
   const link = {
     post: (send: () => Promise<Response>, _text: string) => send(),
     sign: (sign: () => Promise<string>) => sign(),
+    other: (send: () => Promise<Response>, _url: string) => send(),
   };
   const client = cluster.client(space, {
     token: () => link.sign(() => signToken({ signingKey, space, ...holder, can: ["read", "post"] })),
     fetch: (url, init) =>
       `${url}`.includes("/streams/note")
         ? link.post(() => fetch(url, { ...init, signal: null }), JSON.parse(`${init?.body}`))
-        : fetch(url, init),
+        : link.other(() => fetch(url, init), `${url}`),
   });
   t.after(() => client.close());
   const note = (text: string, options: EventOptions = {}, program = "one") =>
@@ -90,6 +91,25 @@ for (const [how, expected] of [
     assert.deepEqual(await notes(), [...expected, "c"]);
   });
 }
+
+test("a full space's refusal to bar an aborted call lets no later one pass it", async (t) => {
+  const [{ link, note, notes }, aborter] = [await open(t), new AbortController()];
+  const full = { error: { code: "limit_exceeded", message: "the space is full", retryable: true } };
+  const late: (() => Promise<Response>)[] = [];
+  let refusals = 0;
+  link.post = async (send) => {
+    late.push(send);
+    throw aborter.abort();
+  };
+  link.other = async (send, url) =>
+    url.endsWith("/commit") && ++refusals < 3 ? Response.json(full, { status: 413 }) : send();
+  await assert.rejects(note("a", { signal: aborter.signal }), UnavailableError);
+  link.post = (send) => send();
+  await note("b");
+  await (late[0] ?? assert.fail())();
+  await note("c");
+  assert.deepEqual(await notes(), [..."bc"]);
+});
 
 test("a pursued call outlasts a failure of the token function", async (t) => {
   const { client, link, note, notes } = await open(t);

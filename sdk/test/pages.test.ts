@@ -280,3 +280,25 @@ test("an optimistic row stays until the page that it was committed into has it",
   await endsAsStored(16);
   wasWhole();
 });
+
+test("a list whose query turns its order round begins again with one page", async (t) => {
+  const { other, list, load, has, endsAsStored } = await open(t, 200);
+  await load(20);
+  await other.put("turned", true);
+  await endsAsStored(5);
+  await has(5).then(list.loadMore);
+  await endsAsStored(10);
+});
+
+test("pages may end with entries that are all escapes", async (t) => {
+  const { other, ranked } = await open(t, 0);
+  const odd = (n: number) => `${n}${"\u0001".repeat(480)}`;
+  await other.commit({
+    set: Object.fromEntries([1, 2, 3].map((n) => [`items/${odd(n)}`, { rank: odd(n) }])),
+  });
+  await new Promise((resolve, onError) => {
+    const take = ({ rows, hasMore }: Pages<Row>) =>
+      rows.length === 3 && !hasMore ? resolve(0) : list.loadMore();
+    const list = ranked.watchPages("list", {}, take, { pageSize: 1, onError });
+  });
+});

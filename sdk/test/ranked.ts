@@ -15,7 +15,7 @@ export default program({
   query: {
     list(ctx, { page, reverse }: { page: Page; reverse?: boolean }) {
       if (ctx.get("closed")) ctx.reject("closed");
-      return ctx.index("byRank").list<Item>([], { ...page, reverse });
+      return ctx.index("byRank").list<Item>([], { ...page, reverse: reverse || ctx.get<boolean>("turned") });
     },
     ids: (ctx, { page }: { page: Page }) =>
       ctx

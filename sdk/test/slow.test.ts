@@ -47,6 +47,19 @@ describe("slowness", { concurrency: true }, () => {
     assert.equal(new Set(asked).size, 2);
   });
 
+  test("a large write behind one URL is tried again long before a slow link would have carried it", async () => {
+    let copies = 0;
+    const fetch = async () => (++copies > 1 ? Response.json({ seq: 1 }) : new Promise<Response>(() => {}));
+    const client = new Client({
+      url: "http://127.0.0.1:1",
+      space: "s",
+      token: "t",
+      fetch,
+      timeoutMs: 100_000,
+    });
+    assert.equal(await client.put("large", "x".repeat(900_000)), 1);
+  });
+
   test("a token function that takes long to fail ends the watches", async (t) => {
     const [{ url }, failure, errors] = [await pretendNode(t), new Error("no server"), [] as Error[]];
     const token = () => sleep(8000).then(() => Promise.reject(failure));
@@ -221,4 +234,17 @@ test("the double of an upload on a dead connection has a token that is still goo
   const client = new Client({ url: "http://127.0.0.1:1", space: "s", token, fetch, timeoutMs: 60_000 });
   t.after(() => client.close());
   assert.equal(await client.put("d", "x".repeat(17_000)), 1);
+});
+
+test("a page uses up its dead idle connections at once", async (t) => {
+  const node = Object.getOwnPropertyDescriptor(process.versions, "node") ?? assert.fail();
+  Object.defineProperty(process.versions, "node", { value: undefined });
+  t.after(() => Object.defineProperty(process.versions, "node", node));
+  let [dead, writes] = [6, 0];
+  const fetch = async (_: unknown, init?: RequestInit) => {
+    if (init?.body) writes++;
+    return dead-- > 0 ? new Promise<Response>(() => {}) : Response.json({ seq: 1 });
+  };
+  await new Client({ url: "http://127.0.0.1:1", space: "s", token: "t", fetch }).put("a", 1);
+  assert.equal(writes, 2);
 });

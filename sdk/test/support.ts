@@ -168,3 +168,9 @@ export class Cluster {
     return this.service.stop();
   }
 }
+
+/** The same answer, but as a refusal that is not stored under its key. */
+export async function unkept(answer: Promise<Response>): Promise<Response> {
+  const response = await answer;
+  return new Response((await response.text()).replace('"kept":true', '"kept":false'), response);
+}

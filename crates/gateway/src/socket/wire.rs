@@ -21,7 +21,8 @@ use crate::http::{
 };
 use crate::live::targets;
 
-const WATCHED_ARGUMENT_BYTES: usize = 4096;
+/// A paged list adds two entries of an index, whose escapes can make them 7 KiB each.
+const WATCHED_ARGUMENT_BYTES: usize = 20 * 1024;
 const HEAD_BYTES: usize = 64 * 1024;
 const USUAL_HEAD_BYTES: usize = 512;
 const ENVELOPE_BYTES: usize = 128;
