@@ -296,9 +296,17 @@ static void end_snapshot(void) {
     exchange(CallLoaded, &heap_end, sizeof heap_end);
 }
 
-// Evaluates the host's bytecode.
+static JSValue module;
+
+// Reads the host's bytecode. It gives none if this memory has the module already.
+EXPORT(read_module) {
+    size_t length = exchange(CallInput, NULL, 0);
+    if (length > 0) module = read_bytecode(length);
+}
+
+// Reads the module, and evaluates it.
 EXPORT(load) {
-    JSValue module = read_bytecode(exchange(CallInput, NULL, 0));
+    read_module();
     load_named_libraries();
     if (JS_ResolveModule(ctx, module) < 0) checked(JS_EXCEPTION);
     JSValue evaluation = checked(JS_EvalFunction(ctx, js_dup(module)));

@@ -63,6 +63,16 @@ pub struct Bytecode {
     needs_a_run: Arc<AtomicBool>,
 }
 
+impl Bytecode {
+    fn for_each_run(bytes: Bytes) -> Self {
+        Self { bytes, needs_a_run: Arc::new(true.into()) }
+    }
+
+    pub fn if_it_needs_a_run(self) -> Option<Bytes> {
+        self.needs_a_run.load(Relaxed).then_some(self.bytes)
+    }
+}
+
 #[derive(Clone)]
 struct ByBytes;
 
@@ -191,6 +201,13 @@ pub async fn load(
         Some(code) => code,
         None => Box::pin(renew(pool.shared(), job.code, &mailbox)).await,
     };
+    // A batch of an index takes a snapshot of its own, which it can only of a machine that holds no image.
+    let prepared = match (&prepared, &job.task) {
+        (Some(Prepared::Resident(image)), Task::Index(..)) if let Some(bytes) = &image.unevaluated => {
+            Some(Prepared::Bytecode(Bytecode::for_each_run(bytes.clone())))
+        }
+        _ => prepared,
+    };
     let mut machine =
         if let Some(Prepared::Resident(image)) = &prepared { pool.lend_for(image) } else { pool.lend() };
     machine.begin(job, mailbox);
@@ -207,14 +224,18 @@ pub async fn load(
 async fn enter(machine: &mut Machine, prepared: &Prepared) -> Result<(), Box<EventError>> {
     match prepared.clone() {
         Prepared::Evaluated(snapshot) => machine.restore(snapshot).await,
-        Prepared::Resident(image) => machine.hold(image).await,
+        Prepared::Resident(image) if image.unevaluated.is_none() => machine.hold(image).await,
+        Prepared::Resident(image) => {
+            machine.hold(image).await?;
+            machine.call(Export::Load).await
+        }
         Prepared::Bytecode(bytecode) => evaluate(machine, &bytecode).await,
     }
 }
 
 async fn perform(pool: &Pool, machine: &mut Machine, prepared: &Prepared) -> Ending {
     let outcome = machine.call(Export::Run).await;
-    if let Some((run, counts)) = machine.heat().filter(|_| !matches!(prepared, Prepared::Bytecode(_))) {
+    if let Some((run, counts)) = machine.heat() {
         hot::note_run(pool.shared(), run, counts, matches!(prepared, Prepared::Resident(_)));
     }
     outcome?;

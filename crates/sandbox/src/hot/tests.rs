@@ -92,6 +92,19 @@ fn no_code_is_made_from_the_text_of_a_run() {
     assert!(Arc::ptr_eq(&image, &image_of(&sandbox, &code).unwrap()));
 }
 
+#[test]
+fn a_module_that_each_run_evaluates_is_compiled_too() {
+    let source =
+        "const seen = [], add = (word) => seen.push(/./.exec(word)[0]); add('top'); console.log('ready');
+        export default { query: { it: (_, word) => (add(word), seen.join()) } }";
+    let (sandbox, mut runner, code) = start(Compiling::AtOnce, source);
+    for word in ["a", "b", "c"] {
+        assert_eq!(ask(&mut runner, &code, word), format!(r#""t,{word}""#));
+    }
+    assert_eq!(image_of(&sandbox, &code).unwrap().compiled.len(), 1);
+    assert_eq!(heat_of(&sandbox, &code), [[0; 2]; 0]);
+}
+
 /// The addresses of what one run of the module interprets, hottest first, with their counts.
 fn heat_of(sandbox: &Sandbox, code: &Arc<Code>) -> Vec<[u32; 2]> {
     let name = Name::new("it").unwrap();

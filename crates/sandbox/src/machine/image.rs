@@ -5,6 +5,8 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
+
 use super::cards::{self, CARD, Card, HEAP_START, Snapshot, base_card};
 use crate::hot::Compiled;
 
@@ -18,6 +20,8 @@ pub struct Image {
     cards: Box<[Card]>,
     /// The functions that this memory has places of the table for.
     pub compiled: Vec<Arc<Compiled>>,
+    /// The bytecode, if the module has only been read because each run must evaluate it.
+    pub unevaluated: Option<Bytes>,
 }
 
 impl Image {
@@ -36,6 +40,7 @@ impl Image {
             places: places.into(),
             cards: cards.into(),
             compiled: Vec::new(),
+            unevaluated: None,
         }
     }
 
@@ -70,6 +75,8 @@ impl Image {
     }
 
     pub fn byte_len(&self) -> usize {
-        size_of_val(&*self.places) + size_of_val(&*self.cards)
+        size_of_val(&*self.places)
+            + size_of_val(&*self.cards)
+            + self.unevaluated.as_ref().map_or(0, Bytes::len)
     }
 }

@@ -80,6 +80,7 @@ impl Blueprint {
 #[derive(Clone, Copy)]
 pub enum Export {
     Compile,
+    Read,
     Load,
     Run,
     DescribeHot,
@@ -89,7 +90,7 @@ pub struct Machine {
     store: Store<State>,
     memory: Memory,
     stack_pointer: Global,
-    exports: [TypedFunc<(), ()>; 4],
+    exports: [TypedFunc<(), ()>; 5],
     instance: Instance,
     table: Table,
     table_size: u64,
@@ -141,7 +142,13 @@ impl Machine {
         let heat = instance.get_global(&mut store, "heat").context("no heat")?;
         let (table_size, heat_at) = (table.size(&store), heat.get(&mut store).unwrap_i32() as usize);
         let mut export = |name| instance.get_typed_func(&mut store, name);
-        let exports = [export("compile")?, export("load")?, export("run")?, export("describe_hot")?];
+        let exports = [
+            export("compile")?,
+            export("read_module")?,
+            export("load")?,
+            export("run")?,
+            export("describe_hot")?,
+        ];
         store.data_mut().memory = Some(memory);
         let (base, secret) = (blueprint.base.clone(), blueprint.secret);
         Ok(Self {

@@ -1,5 +1,6 @@
 //! A program gives the same answers once its functions are compiled, and sees nothing of earlier runs.
 
+use tidewell_model::DocId;
 use tidewell_model::EventErrorCode::LimitExceeded;
 use tidewell_model::run::{Runner, Step};
 use tidewell_sandbox::{Compiling, Config, Sandbox};
@@ -35,6 +36,35 @@ fn a_compiled_run_sees_nothing_of_an_earlier_one() {
     for (tenant, word) in [("acme", "\"secret\""), ("other", "\"b\""), ("acme", "\"c\"")] {
         (space.name, space.event.payload) = (name(tenant), json(word));
         assert_eq!(space.handle(&code).outcome, Ok(json(r#"[0,1,0,"",0,0,[1,"undefined"],1,0]"#)));
+    }
+}
+
+#[test]
+fn a_compiled_top_level_that_asks_something_of_its_run_gets_each_runs_own() {
+    let code = compile(
+        "const read = () => ({ now: Date.now() }), { now } = read(); let runs = 0; console.log(now);
+        export default { on: { go: () => [now, read().now, ++runs] } }",
+    );
+    let mut space = Space::compiled();
+    for now in 1..4 {
+        space.event.accepted_at = now;
+        let output = space.handle(&code);
+        assert_eq!(output.outcome, Ok(json(&format!("[{now},{now},1]"))));
+        assert_eq!(Vec::from_iter(output.logs.iter().map(|it| &it.text)), [&now.to_string()]);
+    }
+}
+
+#[test]
+fn a_compiled_module_that_logs_as_it_loads_still_makes_an_indexs_entries() {
+    let code = compile(
+        "let calls = 0; const key = (n) => [n, calls++]; console.log('ready');
+        export default { indexes: { by: { prefix: '', key } }, on: { go: () => key(0) } }",
+    );
+    let mut space = Space::compiled();
+    let ids = ["1", "2"].map(|id| (space.put(id, id), DocId::new(id).unwrap()).1);
+    for _ in 0..2 {
+        assert_eq!(space.handle(&code).outcome, Ok(json("[0,0]")));
+        assert_eq!(space.index(&code, &ids).outcome, Ok(json("[[[1,0],0],[[2,0],0]]")));
     }
 }
 

@@ -160,6 +160,16 @@ fn what_an_earlier_release_compiled_is_compiled_again() {
     assert!(space.handle(&code).outcome.unwrap_err().stack.unwrap().contains("program.ts:2:"));
 }
 
+/// The command had lowered `namespace Limits { export const most = 500; export const allows = (n) => n <= most }`,
+/// whose function must see a replaced `most`. All that is stored is JavaScript which says otherwise.
+#[test]
+fn known_issue_a_bundle_from_before_0_6_keeps_its_miscompiled_namespaces() {
+    let bundle = "var Limits;
+        ((it) => { const most = it.most = 500; it.allows = (n) => n <= most })(Limits || (Limits = {}));
+        export default { on: { go: () => (Limits.most = 100, Limits.allows(300)) } }";
+    assert_eq!(Space::new().handle(&compiled_earlier(bundle)).outcome, Ok(json("true")));
+}
+
 #[test]
 fn what_the_third_edition_compiled_is_compiled_again() {
     let mut code = Code::clone(&compiled_earlier("export default { on: { go: () => 'new' } }"));
