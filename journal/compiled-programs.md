@@ -3,6 +3,8 @@
 **The problem.** The benchmark's handlers are tiny, and users' are not. Eight handlers that sort, match, parse, validate with zod and render with marked took
 23 times as long as under V8, and a validation of three lines cost more than two whole events. The aim was a quarter of the time, and 60 µs for that validation.
 
+This is how it was built for 0.6.0. [Since then](compiled-code-that-knows-nothing.md), code that runs make from text is no longer kept, and depth is counted in C too.
+
 **The eight are now about four times as fast: 4.2 by their best rounds, and 3.9 by their medians.** Eleven packages that were never profiled gained 2.8 and 2.3.
 **The small validation takes 170 µs, so that aim was missed.**
 
