@@ -31,7 +31,7 @@ At first the parsers were to measure the real stack from their start. A test the
 A charge of 64 bytes for a bound function overflowed that stack too. `join` took 880 bytes a level against a charge of 192, so we listed clang's frames of over 175 bytes, and charged those that can call a program's code, or a function on their way.
 
 The real stack went from 1.5 to 3 MiB. Untouched pages cost nothing, but a reset searches 6,400 more marks: 0.11 µs in an optimised loop of its own, and 1 µs in a debug build.
-Some recursions end sooner than they did. The parser takes 3,917 brackets, for instance.
+Recursions end at other depths than they did. `JSON.parse` nests 23,530 deep where it reached about 18,800, and the parser takes 3,917 brackets.
 
 ## What it costs
 
