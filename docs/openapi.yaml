@@ -1503,7 +1503,13 @@ paths:
 
 components:
   securitySchemes:
-    token: { type: http, scheme: bearer, bearerFormat: JWT }
+    token:
+      type: http
+      scheme: bearer
+      bearerFormat: JWT
+      description: >
+        A repeat with a later token of an identity provider may send the part between the first token's dots as
+        `Tidewell-First-Claims`. It gets 401 if that token stands for another user or tenant.
 
   parameters:
     feedWait: { name: wait, in: query, description: "Seconds to wait for a change, if there is none", schema: { type: number } }
@@ -1524,7 +1530,7 @@ components:
       description: With the admin token, the tenant that the request is for. Any other answers 409 `wrong_tenant`
       schema: { type: integer, format: int64, minimum: 0 }
     spacePrefix: { name: prefix, in: query, required: true, description: "What the spaces' names start with, which may be empty", schema: { type: string } }
-    traceparent: { name: traceparent, in: header, description: W3C Trace Context. One that is not valid is ignored, schema: { type: string } }
+    traceparent: { name: traceparent, in: header, description: "W3C Trace Context, with which a `tracestate` is passed on. One that is not valid is ignored", schema: { type: string } }
     ifMatch: { name: If-Match, in: header, schema: { type: string } }
     ifNoneMatch: { name: If-None-Match, in: header, schema: { type: string } }
     wait: { name: wait, in: query, description: Seconds to wait for the outcome, schema: { type: number, minimum: 0, maximum: 3600 } }

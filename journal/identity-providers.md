@@ -11,12 +11,12 @@
 | The control group's leader fetches, and nodes ask it | A rotation would then wait for that group, which is otherwise on no request's path. |
 | **Any node fetches, uses the keys at once, and stores them among the cluster's settings** | Chosen. The map carries them to every node. |
 
-A node stores keys only if the stored ones are still those that it had before it fetched, so a slow fetch cannot undo a newer one. A key set without a usable key counts as an outage, since that is far likelier to be a mistake than a wish to lock everybody out.
+A node stores keys only if the stored ones are still those that it had before it fetched, so a slow fetch cannot undo a newer one. A key set without a usable key first counted as an outage, as the likelier mistake. That [kept a withdrawn key working](bugs/a-withdrawn-key-worked-for-good.md).
 
 ## When a refusal is final
 
 Clients give up at a 401. An unknown issuer may have been added a moment ago at another node, and an unknown key may be a second old. So such a token gets 401 only once a look has succeeded that began after the token first came, and 503 until then.
-A request over HTTP waits for that look. A WebSocket is closed with 4503, since its messages after the token cannot wait. Looks are shared and a second apart, so invented key ids cost the provider one fetch a second from each node.
+A request waits for that look, and [so does a WebSocket](bugs/a-watch-outlived-its-provider.md). Looks are shared and a second apart, so invented key ids cost the provider one fetch a second from each node.
 
 At first a settled token was refused without a further look. That fails the likeliest first try: get 401, add the issuer, and repeat the request at a node that has yet to hear. Each request over HTTP now waits for a look of its own.
 
@@ -40,7 +40,7 @@ Users with equal claims do not share a run that has read them. That would need a
 
 ## Tenants
 
-A provider knows nothing of tenants, so its token is for the tenant 0 unless it has the claim, or the issuer names another. After a whole restore, the cluster's own tokens prove their age by a key. A provider's cannot, so this is the one place that goes by its clock: a token counts as younger than the restore if its `iat` is not before the second in which the new cluster first saw the issuer.
+A provider knows nothing of tenants, so its token is for the tenant 0 unless it has the claim, or the issuer names another. After a whole restore, the cluster's own tokens prove their age by a key. A provider's cannot, so this is the one place that goes by its clock: a token counts as younger than the restore if its `iat` is not before the second in which the new cluster first saw the issuer, [by the later of both clocks](bugs/a-providers-clock-dated-tokens-wrongly.md).
 
 ## Cost
 

@@ -193,6 +193,7 @@ impl Gateway {
             self.calls.forget_routes();
         }
         change.routes.iter().for_each(|route| self.learn(route));
+        self.tokens.issuers.on_map(change);
     }
 
     pub fn learn(&self, route: &Route) {

@@ -36,14 +36,42 @@ impl Controller {
         }
     }
 
-    /// A shard may have logged a revision that the control group has lost since.
+    /// A shard may have logged a revision that the control group has lost since, and that may have been the first.
     pub(super) fn renew_settings(&mut self, txn: &mut dyn Txn) {
-        if self.atlas.settings().revision > 0 {
-            self.store_settings(txn, Arc::unwrap_or_clone(self.atlas.settings()));
-        }
+        self.store_settings(txn, Arc::unwrap_or_clone(self.atlas.settings()));
     }
 
     fn store_settings(&mut self, txn: &mut dyn Txn, settings: Settings) {
         self.store(txn, Entry::Settings(Arc::new(settings.at_revision(self.next_version))));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewell_model::NodeId;
+    use tidewell_model::cluster::MapChange;
+    use tidewell_model::era::Era;
+    use tidewell_model::storage::MemoryTables;
+
+    use super::*;
+    use crate::{Census, Policy};
+
+    #[test]
+    fn a_new_era_outdoes_the_first_settings_of_a_lost_history() {
+        let open = |tables: &mut MemoryTables, term, census| {
+            Controller::open(0, tables, term, &MapChange::default(), census, Policy::default())
+                .unwrap()
+                .unwrap()
+        };
+        let mut tables = MemoryTables::default();
+        let mut controller = open(&mut tables, 3, None);
+        controller.store(&mut tables, Entry::Control(vec![NodeId(1)]));
+        let (copies, fences, control) = Default::default();
+        let census = Census { map: controller.atlas.news_for(0).unwrap(), copies, fences, control };
+
+        controller.settle(&mut tables.clone(), Some(Settings::default())).unwrap();
+        let lost = controller.atlas.settings().revision;
+        let later = open(&mut tables, Era::after(3).start(), Some(&census)).atlas.settings().revision;
+        assert!(0 < lost && lost < later);
     }
 }

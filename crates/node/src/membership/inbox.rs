@@ -85,8 +85,15 @@ impl Membership {
         let mut directory = self.directory.write();
         directory.extend(change.nodes.iter().map(|it| (it.id(), it.clone())));
         change.retired.iter().for_each(|node| drop(directory.remove(node)));
-        self.version.fetch_max(change.cluster_version.unwrap_or(FIRST), Ordering::Relaxed);
-        change.settings.iter().for_each(|settings| self.note_settings(settings));
+        let version = change.cluster_version.unwrap_or(FIRST);
+        if change.replaces_routes {
+            // An executor may have outlived a restore, which has lost what it knew.
+            self.version.store(version, Ordering::Relaxed);
+            *self.settings.write() = change.settings.clone().unwrap_or_default();
+        } else {
+            self.version.fetch_max(version, Ordering::Relaxed);
+            change.settings.iter().for_each(|settings| self.note_settings(settings));
+        }
         self.has_map.store(true, Ordering::Release);
     }
 
@@ -199,5 +206,27 @@ impl Membership {
 
     pub(super) async fn tell(&self, input: Input) {
         let _ = self.inbox.send(input).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_map_that_replaces_the_last_takes_the_settings_and_the_version_back() {
+        let (membership, _) = Membership::new(Badge::default());
+        let after = |revision, version, replaces_routes| {
+            let (settings, cluster_version) =
+                (Some(Settings::default().at_revision(revision).into()), Some(version));
+            membership.on_map(&MapChange {
+                settings,
+                cluster_version,
+                replaces_routes,
+                ..MapChange::default()
+            });
+            (membership.settings().revision, membership.version())
+        };
+        assert_eq!([after(9, 7, true), after(5, 6, false), after(5, 6, true)], [(9, 7), (9, 7), (5, 6)]);
     }
 }

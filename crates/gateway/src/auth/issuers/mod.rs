@@ -21,7 +21,7 @@ use std::sync::atomic::Ordering;
 
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
-use tidewell_model::cluster::ClusterId;
+use tidewell_model::cluster::{ClusterId, MapChange};
 use tidewell_model::ids::excerpt;
 use tidewell_model::message::Issued;
 use tidewell_model::settings::Settings;
@@ -94,8 +94,6 @@ impl Trusted {
 #[derive(Default)]
 struct Known {
     revision: u64,
-    /// That of the node's cached map, which may be behind.
-    cached_revision: u64,
     by_url: BTreeMap<Text, Trusted>,
 }
 
@@ -164,12 +162,12 @@ impl Issuers {
         }
     }
 
-    /// From the node's map, whose revision goes back only if the cluster is rolled back.
-    fn learn_cached(&self, settings: &Settings) {
-        let mut known = self.known.write();
-        let before = std::mem::replace(&mut known.cached_revision, settings.revision);
-        if settings.revision > known.revision || settings.revision < before {
-            known.take(settings);
+    /// A map that replaces the last one counts whatever its revision, since a restore may have lost the later ones.
+    pub fn on_map(&self, change: &MapChange) {
+        match &change.settings {
+            Some(settings) if change.replaces_routes => self.known.write().take(settings),
+            Some(settings) => self.learn(settings),
+            None => {}
         }
     }
 
@@ -237,5 +235,27 @@ impl Issuers {
             false => unavailable(format!("as far as this node could find out so far, {flaw}")),
         };
         Refusal { error, doubt: Some(next) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_provider_that_a_restore_has_lost_goes_with_the_map_that_had_it() {
+        let (issuers, mut lost) = (Issuers::default(), Settings::default());
+        let adoption = Adoption { cluster: None, second: 0 };
+        lost.set(
+            "https://a.example",
+            Some(&Issuer { audiences: BTreeMap::new(), keys: Vec::new(), adoption }),
+        );
+        issuers.learn(&lost.at_revision(9));
+        let known_after = |replaces_routes| {
+            let settings = Some(Settings::default().at_revision(5).into());
+            issuers.on_map(&MapChange { settings, replaces_routes, ..MapChange::default() });
+            issuers.known.read().by_url.len()
+        };
+        assert_eq!([known_after(false), known_after(true)], [1, 0]);
     }
 }

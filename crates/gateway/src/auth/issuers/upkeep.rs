@@ -13,13 +13,14 @@ use super::{Adoption, Issuer, Known, discovery};
 use crate::Gateway;
 use crate::api::settings;
 
-const MAP_PERIOD: Duration = Duration::from_millis(500);
+/// For news of the list of providers, and of their keys.
+const LOCAL_PERIOD: Duration = Duration::from_millis(500);
 /// So long may a key that its provider has withdrawn still hold.
 const KEYS_PERIOD: Duration = Duration::from_secs(300);
 const PERIOD_AFTER_A_FAILURE: Duration = Duration::from_secs(30);
 
 pub async fn keep_up(gateway: &Gateway) {
-    tokio::join!(follow_map(gateway), ask_for_settings(gateway));
+    tokio::join!(follow_providers(gateway), ask_for_settings(gateway));
 }
 
 async fn ask_for_settings(gateway: &Gateway) {
@@ -31,13 +32,13 @@ async fn ask_for_settings(gateway: &Gateway) {
     }
 }
 
-async fn follow_map(gateway: &Gateway) {
-    let (issuers, mut ticks) = (&gateway.tokens.issuers, interval(MAP_PERIOD));
+async fn follow_providers(gateway: &Gateway) {
+    let (issuers, mut ticks) = (&gateway.tokens.issuers, interval(LOCAL_PERIOD));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut followers, mut followed) = (FuturesUnordered::new(), Vec::<Weak<Lookout>>::new());
     loop {
         tokio::select! {
-            _ = ticks.tick() => issuers.learn_cached(&gateway.backend.settings()),
+            _ = ticks.tick() => {}
             Some(()) = followers.next() => followed.retain(|it| it.strong_count() > 0),
         }
         for (url, trusted) in &issuers.known.read().by_url {
@@ -94,7 +95,7 @@ async fn follow_provider(gateway: &Gateway, url: Text, lookout: Arc<Lookout>) {
     let share = async {
         while let Some(issuer) = stored() {
             share_news(gateway, &url, issuer).await;
-            sleep(MAP_PERIOD).await;
+            sleep(LOCAL_PERIOD).await;
         }
     };
     tokio::select! { () = look => {}, () = share => {} }

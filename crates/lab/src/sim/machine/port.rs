@@ -137,10 +137,8 @@ impl Backend for Port {
         Now { mono, ..self.reading().judged_by(self.time.lock().verdict()) }
     }
 
-    /// Beside a provider, half of the gateways are stuck with those that they began with.
     fn settings(&self) -> Arc<tidewell_model::settings::Settings> {
-        let is_frozen = self.world.provider.get().is_some() && self.boot.is_multiple_of(2);
-        if is_frozen { Arc::default() } else { self.settings.lock().clone() }
+        self.settings.lock().clone()
     }
 
     fn id_for_tokens(&self) -> Option<ClusterId> {

@@ -9,7 +9,7 @@ use prometheus_client::registry::Registry;
 use rand::Rng;
 use tidewell_control::{Atlas, Member, MemberAction};
 use tidewell_gateway::{Backend, Gateway, TokenKey};
-use tidewell_model::cluster::NodeInfo;
+use tidewell_model::cluster::{MapChange, NodeInfo};
 use tidewell_model::wire::Label;
 use tidewell_model::{Message, Millis, Name, NodeId, mark};
 use tidewell_node::cores::handover::Handover;
@@ -229,7 +229,12 @@ impl Process {
                 }
             }
             MemberAction::Map(change) => {
-                self.gateway.on_map(&change);
+                // Beside a provider, half of the gateways never see the settings in their map.
+                if self.port.world.provider.get().is_some() && self.port.boot.is_multiple_of(2) {
+                    self.gateway.on_map(&MapChange { settings: None, ..change.clone() });
+                } else {
+                    self.gateway.on_map(&change);
+                }
                 self.compare_clocks(|time, _| time.on_map(&change));
                 self.duty.on_map(&change);
                 change.settings.into_iter().for_each(|settings| *self.port.settings.lock() = settings);

@@ -107,7 +107,9 @@ impl Edit<'_, part::Programs> {
     }
 
     pub fn copy_settings(&mut self, settings: &Settings) -> Result<()> {
-        if absent_if_malformed(self.stored.get(&SETTINGS, &()))?.as_ref() != Some(settings) {
+        let copy = absent_if_malformed(self.stored.get(&SETTINGS, &()))?;
+        // A cluster that has never had a setting gets no library, which a restore would take for a space.
+        if copy.map_or(!settings.is_empty(), |copy| copy != *settings) {
             self.quota().waive();
             self.next_seq();
             self.put(&SETTINGS, &(), settings);
