@@ -67,4 +67,5 @@ enum Kind {
     Layers(tidewell_model::layers::Layers),
     Lineage(tidewell_model::lineage::Lineage),
     LastRestore(format::restores::LastRestore),
+    ChangeLogAuthors(crate::change_log::Authors),
 }

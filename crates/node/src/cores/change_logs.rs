@@ -49,6 +49,7 @@ pub(super) struct ChangeLogs {
 impl ChangeLogs {
     pub fn on_map(&mut self, change: &MapChange) {
         self.version = change.cluster_version.unwrap_or(self.version);
+        self.served.values_mut().for_each(|it| it.scribe.raise_version(self.version));
         if let Some(terms) = change.settings.as_deref().map(Terms::of) {
             (self.terms, self.tends_at) = (self.terms.or_later(terms), 0);
             self.served.values_mut().for_each(|it| it.scribe.hear(terms));
@@ -106,9 +107,8 @@ impl ChangeLogs {
     ) -> Option<ReadError> {
         let (mut scribe, error) = Scribe::open(view, route.range, leadership, now);
         scribe.hear(self.terms);
-        if self.version >= SEVENTH {
-            scribe.inherit(heir);
-        }
+        scribe.raise_version(self.version);
+        scribe.inherit(heir);
         self.served.insert(route.shard, Served { scribe, range: route.range });
         self.tends_at = 0;
         error

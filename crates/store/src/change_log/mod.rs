@@ -34,6 +34,13 @@ pub struct Head {
 
 impl Row for Head {}
 
+/// Who has written a log before its present author, oldest first, each with its last row. They vouch for a position whose
+/// row has been dropped. From version 7.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Authors(Vec<(Leadership, u64)>);
+
+impl Row for Authors {}
+
 /// Consecutive rows in a table of their own, which is dropped whole.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Segment {
@@ -60,8 +67,31 @@ fn head_key(log: SpaceHash) -> Vec<u8> {
     [&log.to_be_bytes()[..], &[0], &[u8::MAX; 6], b"changes"].concat()
 }
 
+fn authors_key(log: SpaceHash) -> Vec<u8> {
+    [&head_key(log)[..], b" by"].concat()
+}
+
 fn row_key(log: SpaceHash, row: u64) -> Vec<u8> {
     [&log.to_be_bytes()[..], b"\0L", &row.to_be_bytes()].concat()
+}
+
+impl Authors {
+    /// If they cannot be read, they vouch for nothing.
+    fn read(view: &dyn View, log: SpaceHash) -> Self {
+        view.get(Table::Data, &authors_key(log))
+            .ok()
+            .flatten()
+            .and_then(|row| decode(&row))
+            .unwrap_or_default()
+    }
+
+    /// Whether the log with this head has ever been at the position.
+    fn vouch_for(self, head: &Head, position: Position) -> bool {
+        let mut all = self.0.into_iter().chain([(head.author, head.last_row)]);
+        all.any(|(author, last)| {
+            author == position.author && author != Leadership::NONE && position.row <= last
+        })
+    }
 }
 
 impl Head {

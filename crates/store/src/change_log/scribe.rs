@@ -2,10 +2,10 @@
 
 use tidewell_model::change_feed::Terms;
 use tidewell_model::storage::{HashRange, Period, ReadError, Table, Txn, View};
-use tidewell_model::version::SIXTH;
+use tidewell_model::version::{SEVENTH, SIXTH, Version};
 use tidewell_model::{Leadership, Millis, mark};
 
-use super::{Head, Preamble, Segment, head_key, row_key};
+use super::{Authors, Head, Preamble, Segment, authors_key, head_key, row_key};
 use crate::format::encode_at;
 use crate::rules::surely;
 
@@ -14,6 +14,7 @@ const SEGMENTS: u64 = 8;
 const SHORTEST_SEGMENT: Millis = 2_000;
 /// An idle log's age is saved this often.
 const LONGEST_UNSAVED: Millis = 600_000;
+const KEPT_AUTHORS: usize = 64;
 
 /// How much room a log has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +32,9 @@ pub struct Scribe {
     range: HashRange,
     leadership: Leadership,
     head: Head,
+    authors: Authors,
+    /// The cluster's.
+    version: Version,
     /// Those that it has heard of. The head has the ones that it was last written with.
     terms: Terms,
     /// The monotonic time at which the head's age held.
@@ -51,7 +55,24 @@ impl Scribe {
             Ok(head) => (head.unwrap_or_default(), None),
             Err(problem) => (Head::default(), Some(ReadError(problem.into_error().message))),
         };
-        (Self { range, leadership, terms: head.terms, head, aged_at: now, even_share: u64::MAX }, error)
+        let (terms, authors) = (head.terms, Authors::read(view, range.first));
+        (
+            Self {
+                range,
+                leadership,
+                terms,
+                head,
+                authors,
+                version: SIXTH,
+                aged_at: now,
+                even_share: u64::MAX,
+            },
+            error,
+        )
+    }
+
+    pub fn raise_version(&mut self, version: Version) {
+        self.version = self.version.max(version);
     }
 
     /// For the log of a shard that splits off after the last row.
@@ -61,7 +82,7 @@ impl Scribe {
 
     /// After a split. A consumer that has followed the whole up to it then knows this log for its sequel, in any era.
     pub fn inherit(&mut self, heir: Leadership) {
-        if self.head.last_row == 0 {
+        if self.head.last_row == 0 && self.version >= SEVENTH {
             self.head.author = heir;
         }
     }
@@ -87,6 +108,9 @@ impl Scribe {
     /// What it writes must commit together with the changes that the records tell of.
     pub fn append(&mut self, txn: &mut dyn Txn, records: &[u8], now: Millis) {
         let Some(keep) = self.terms.keep else { return };
+        if self.head.author != self.leadership && self.version >= SEVENTH {
+            self.save_author(txn);
+        }
         let most_bytes = self.even_share.max(self.bytes()) / SEGMENTS;
         let (age, head) = (self.age(now), &mut self.head);
         let has_room = |it: &Segment| {
@@ -141,11 +165,22 @@ impl Scribe {
         if self.head.terms.keep.is_some() {
             std::mem::take(&mut self.head).segments.into_iter().for_each(|it| self.drop_rows(txn, it));
             txn.delete(Table::Data, &head_key(self.range.first));
+            txn.delete(Table::Data, &authors_key(self.range.first));
+            self.authors = Authors::default();
         }
     }
 
     fn drop_rows(&self, txn: &mut dyn Txn, segment: Segment) {
         txn.expire(segment.table, self.range);
+    }
+
+    /// Before the next writes a row.
+    fn save_author(&mut self, txn: &mut dyn Txn) {
+        let (Authors(all), mut row) = (&mut self.authors, Vec::new());
+        all.push((self.head.author, self.head.last_row));
+        all.drain(..all.len().saturating_sub(KEPT_AUTHORS));
+        encode_at(SEVENTH, &mut row, &self.authors);
+        txn.put(Table::Data, &authors_key(self.range.first), &row);
     }
 
     fn save_head(&mut self, txn: &mut dyn Txn, now: Millis) {

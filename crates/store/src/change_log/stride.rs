@@ -7,7 +7,7 @@ use tidewell_model::ids::hash_of_name;
 use tidewell_model::storage::{HashRange, Scan, Table, View};
 use tidewell_model::{Leadership, SpaceHash, mark};
 
-use super::{Head, Preamble, row_key, state};
+use super::{Authors, Head, Preamble, row_key, state};
 use crate::format::{check_format, decode_start};
 use crate::problem::Result;
 use crate::shard::{saved_revision, saved_settings};
@@ -112,7 +112,10 @@ fn take_allowed(view: &dyn View, ask: &Ask, shard: HashRange, era: Era) -> Resul
     };
     match stop {
         Stop::Astray => return Ok(Stride::Astray),
-        Stop::Gap if ask.is_hasty || !is_same_era => return Ok(Stride::Astray),
+        Stop::Gap if ask.is_hasty => return Ok(Stride::Unsure),
+        Stop::Gap if !is_same_era && !Authors::read(view, end.log).vouch_for(&head, walk.position) => {
+            return Ok(Stride::Astray);
+        }
         Stop::Gap => {
             mark!("a consumer is further behind than its change log keeps");
             walk.track = Track::unread(walk.track.range, Some(era), true);

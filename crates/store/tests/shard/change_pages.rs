@@ -62,9 +62,8 @@ impl Cluster {
     fn open(&mut self, range: HashRange, era: Era, heir: Leadership) -> Log {
         let (mut scribe, _) = Scribe::open(&self.rows, range, Leadership::draw(&[self.rng.random()]), 0);
         scribe.hear(self.world.shard.change_log_terms());
-        if self.source.version >= SEVENTH {
-            scribe.inherit(heir);
-        }
+        scribe.raise_version(self.source.version);
+        scribe.inherit(heir);
         scribe.tend(&mut self.rows, AMPLE, 0);
         let is_of_the_shard =
             |(table, key): &(Table, bytes::Bytes)| *table == Table::Data && key.starts_with(&[0; 9]);
@@ -315,4 +314,28 @@ fn a_consumer_is_reset_if_a_split_that_it_has_followed_is_rolled_back_and_made_a
     cluster.split();
     let reading = Reading::new(cluster.source.clone(), &cursor, &[], 8 << 20);
     assert!(cursor.tracks() == 2 && matches!(cluster.read(reading, false), Ok(Page::Astray)));
+}
+
+#[test]
+fn a_consumer_that_is_too_far_behind_keeps_other_shards_through_a_loss_of_power_unless_its_row_is_lost() {
+    for is_rolled_back in [false, true] {
+        let cluster = &mut Cluster::new(SEVENTH, 0, 5);
+        let snapshot = cluster.rows.clone();
+        cluster.commit(10);
+        let cursor = cluster.cursor_from_now();
+        if is_rolled_back {
+            cluster.rows = snapshot;
+        }
+        cluster.lose_power(0);
+        (0..3).for_each(|_| cluster.commit(10));
+        cluster.logs[0].scribe.tend(&mut cluster.rows, Allowance { most_bytes: 0, ..AMPLE }, 0);
+        let reading = Reading::new(cluster.source.clone(), &cursor, &[], 8 << 20);
+        match cluster.read(reading, false).unwrap() {
+            Page::Astray => assert!(is_rolled_back),
+            Page::Records { records, .. } => {
+                let first = Record::all_in(&records[0]).next().flatten().unwrap();
+                assert!(!is_rolled_back && first.subject.kind == Kind::Reset);
+            }
+        }
+    }
 }
