@@ -82,9 +82,10 @@ pub fn take_stride(view: &dyn View, ask: &Ask, shard: HashRange, era: Era) -> Re
 }
 
 /// By the settings in the very snapshot that is read, so nothing that was written after a feed's removal is given under it.
+/// The upper half of a hurried split has none at first.
 fn has_feed(view: &dyn View, log: SpaceHash, Conditions { revision, feed, .. }: &Conditions) -> Result<bool> {
     let (name, id) = feed;
-    Ok(saved_revision(view, log)? == *revision
+    Ok(saved_revision(view, log)? <= *revision
         || saved_settings(view, log)?.get(name).is_some_and(|it: ChangeFeed| it.id == *id))
 }
 

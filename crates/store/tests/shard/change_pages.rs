@@ -13,7 +13,7 @@ use tidewell_model::ids::hash_of_name;
 use tidewell_model::message::ReadJob;
 use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::settings::Settings;
-use tidewell_model::storage::{HashRange, MemoryTables, Table, Txn};
+use tidewell_model::storage::{HashRange, MemoryTables};
 use tidewell_model::version::{SEVENTH, SIXTH, Version};
 use tidewell_model::{ApiError, ErrorCode, Leadership, Message, NodeId, Seq};
 use tidewell_store::{Allowance, Scribe, serve};
@@ -59,17 +59,13 @@ impl Cluster {
         cluster
     }
 
+    /// An upper half has yet to log the settings.
     fn open(&mut self, range: HashRange, era: Era, heir: Leadership) -> Log {
         let (mut scribe, _) = Scribe::open(&self.rows, range, Leadership::draw(&[self.rng.random()]), 0);
         scribe.hear(self.world.shard.change_log_terms());
         scribe.raise_version(self.source.version);
         scribe.inherit(heir);
         scribe.tend(&mut self.rows, AMPLE, 0);
-        let is_of_the_shard =
-            |(table, key): &(Table, bytes::Bytes)| *table == Table::Data && key.starts_with(&[0; 9]);
-        for ((_, key), row) in self.world.disk.tables.0.iter().filter(|it| is_of_the_shard(it.0)) {
-            self.rows.put(Table::Data, &[&range.first.to_be_bytes(), &key[8..]].concat(), row);
-        }
         Log { range, era, scribe, is_down: false }
     }
 

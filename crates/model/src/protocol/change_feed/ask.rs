@@ -23,9 +23,9 @@ pub struct Ask {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Conditions {
-    /// That of the settings which allowed the ask. A shard that has logged others goes by those.
+    /// That of the settings which allowed the ask. A shard that has logged later ones goes by those.
     pub revision: u64,
-    /// The name and id of a change feed that they must have.
+    /// The name and id of a change feed that those must have.
     pub feed: (Text, u64),
     /// No answer weighs more.
     pub most_weight: usize,
