@@ -100,11 +100,13 @@ impl Audit {
         for item in items {
             let Item::Begin(session, route, clock) = item else { continue };
             let cradle = *self.cradles.entry(session.leadership).or_insert(session.group);
-            let first_term = *self.first_terms.entry((session.group, route.generation)).or_insert(route.term);
+            // A leader that wakes from a stall may begin after a later term's, and then commits nothing.
+            let first_term = self.first_terms.entry((session.group, route.generation)).or_insert(route.term);
+            *first_term = route.term.min(*first_term);
             let is_new_here =
                 !self.leaderships.contains_key(&((session.group, route.term), session.leadership));
             assert!(
-                cradle == session.group || !is_new_here || first_term == route.term,
+                cradle == session.group || !is_new_here || *first_term == route.term,
                 "the upper half of a split goes back to its leadership after another has served it"
             );
             let first = self.leaderships.entry(((session.group, route.term), session.leadership));
