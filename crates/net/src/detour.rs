@@ -6,13 +6,15 @@
 //!
 //! A peer whose machine takes connections is only busy or paused, and a detour would add to its work.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
-use rand::seq::IteratorRandom;
+use rand::seq::SliceRandom;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
@@ -34,6 +36,8 @@ const MIN_BACKOFF: Duration = Duration::from_millis(250);
 const MAX_BACKOFF: Duration = Duration::from_secs(8);
 /// Of searches for peers other than mates. One that fails keeps its turn for a second.
 const SEARCHES_AT_ONCE: usize = 8;
+/// How many third nodes each of an outage's first searches may ask.
+const THIRDS_AT_FIRST: usize = 4;
 const TURN: Duration = Duration::from_secs(1);
 const PAUSE_BETWEEN_PROBES: Duration = Duration::from_secs(1);
 const MAX_PASSAGES: usize = 1_024;
@@ -43,11 +47,14 @@ const PASSAGE_IS_OPEN: u8 = 1;
 pub struct Budget {
     searches: Semaphore,
     passages: Semaphore,
+    /// The last that gave this node a passage. Cuts seldom come alone, so it is likely to reach the next peer too.
+    last_third: AtomicU64,
 }
 
 impl Default for Budget {
     fn default() -> Self {
-        Self { searches: Semaphore::new(SEARCHES_AT_ONCE), passages: Semaphore::new(MAX_PASSAGES) }
+        let (searches, passages) = (Semaphore::new(SEARCHES_AT_ONCE), Semaphore::new(MAX_PASSAGES));
+        Self { searches, passages, last_third: AtomicU64::default() }
     }
 }
 
@@ -64,6 +71,21 @@ struct Search {
     is_under_way: bool,
     backoff: Duration,
     not_before: Option<Instant>,
+    /// The third nodes that have been asked in this outage.
+    tried: BTreeSet<u64>,
+}
+
+impl Search {
+    /// Leaves those to ask now, in their order.
+    fn choose<T>(&mut self, thirds: &mut Vec<T>, id: impl Fn(&T) -> u64, last_third: u64) {
+        if thirds.iter().all(|third| self.tried.contains(&id(third))) {
+            self.tried.clear();
+        }
+        thirds.retain(|third| !self.tried.contains(&id(third)));
+        thirds.shuffle(&mut rand::rng());
+        thirds.sort_by_key(|third| id(third) != last_third);
+        thirds.truncate(if self.backoff < TURN { THIRDS_AT_FIRST } else { 1 });
+    }
 }
 
 impl Detours {
@@ -74,7 +96,7 @@ impl Detours {
     /// The peer has been reached, so the next outage begins afresh.
     pub fn reset_backoff(&self) {
         let mut search = self.search.lock();
-        (search.backoff, search.not_before) = (Duration::ZERO, None);
+        *search = Search { is_under_way: search.is_under_way, ..Search::default() };
     }
 
     fn begin_search(&self) -> bool {
@@ -139,20 +161,32 @@ fn go_round(shared: Arc<Shared>, peer: Arc<Peer>) -> std::pin::Pin<Box<dyn Futur
     })
 }
 
-/// Asks one of the nodes that this one is talking to, and another the next time.
+/// Asks the nodes that this one is talking to. One on this side of the cut is as silent as the peer, so others are asked
+/// beside it.
 async fn search(shared: &Arc<Shared>, peer: &Peer) -> Result<Session, Error> {
     let is_needed = || peer.way().is_none().then_some(()).ok_or(Error::NoDetour);
     is_needed()?;
-    let thirds = shared.peers().into_iter().filter(|third| third.is_heard_directly());
-    let third = thirds.choose(&mut rand::rng()).ok_or(Error::NoDetour)?;
+    let mut thirds = Vec::from_iter(shared.peers().into_iter().filter(|third| third.is_heard_directly()));
+    peer.detours.search.lock().choose(&mut thirds, |third| third.id, shared.detours.last_third.load(Relaxed));
+    let attempts = (0..).zip(&thirds).map(|(place, third)| async move {
+        sleep(HEAD_START * place).await;
+        peer.detours.search.lock().tried.insert(third.id);
+        open_passage(shared, third, peer).await.map(|passage| (third.id, passage))
+    });
+    let (third, passage) = FuturesUnordered::from_iter(attempts).next().await.ok_or(Error::NoDetour)??;
+    shared.detours.last_third.store(third, Relaxed);
+    is_needed()?;
+    let side = Side::Dialling { wanted: Some(peer.id), leeway: peer.leeway(shared), way: Way::Detour };
+    shake_hands(shared, passage, side).await
+}
+
+async fn open_passage(shared: &Arc<Shared>, third: &Arc<Peer>, peer: &Peer) -> Result<TcpStream, Error> {
     let address = third.address().ok_or(Error::NoAddress)?;
-    let mut passage = dial::dial(shared, &address, Some(&third), Way::Passage).await?.stream;
+    let mut passage = dial::dial(shared, &address, Some(third), Way::Passage).await?.stream;
     passage.write_u64(peer.id).await?;
     passage.flush().await?;
     timeout(handshake::TIMEOUT, passage.read_u8()).await??;
-    is_needed()?;
-    let side = Side::Dialling { wanted: Some(peer.id), leeway: peer.leeway(shared), way: Way::Detour };
-    shake_hands(shared, handshake::socket_of(*passage), side).await
+    Ok(handshake::socket_of(*passage))
 }
 
 /// Replaces the detour with a direct connection as soon as there is one.
@@ -197,5 +231,24 @@ pub async fn give_passage(shared: Arc<Shared>, session: Session) {
     };
     if let Err(error) = carried.await {
         tracing::debug!(from, %error, "a passage has ended");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_search_begins_with_the_third_that_served_last_and_tries_all_before_any_again() {
+        let mut search = Search::default();
+        let mut ask = || {
+            let mut thirds = Vec::from_iter(1..=12);
+            search.choose(&mut thirds, |&third| third, 9);
+            search.tried.extend(&thirds);
+            thirds
+        };
+        let searches = [(); 4].map(|()| ask());
+        assert_eq!([searches[0][0], searches[3][0]], [9, 9]);
+        assert_eq!(BTreeSet::from_iter(searches[..3].concat()).len(), 12);
     }
 }

@@ -121,7 +121,7 @@ fn an_earlier_releases_folder_is_still_wiped_if_its_label_is_written_first() {
 fn no_flipped_bit_makes_a_label_pass_for_one_of_another_format() {
     let folder = filled_folder();
     let (path, label) = (folder.path(), folder.path().join("LABEL"));
-    for version in [4, 5] {
+    for version in 4..=7 {
         lock(path).raise_format_to(version).unwrap();
         for bit in 0..8 {
             let flip = || edit(label.clone(), |bytes| bytes["tidewell data format ".len()] ^= 1 << bit);
@@ -130,8 +130,8 @@ fn no_flipped_bit_makes_a_label_pass_for_one_of_another_format() {
             flip();
         }
     }
-    lock(path).raise_format_to(7).unwrap();
-    assert!(matches!(open(path), Err(OpenError::UnknownFormat(7))));
+    lock(path).raise_format_to(8).unwrap();
+    assert!(matches!(open(path), Err(OpenError::UnknownFormat(8))));
 }
 
 #[test]

@@ -8,7 +8,7 @@
 //! A node that is an executor too keeps its leases, since they then need no message, unless it is saturated
 //! and a separate executor has room. Another store relieves it by leading a shard instead.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
@@ -31,6 +31,9 @@ const REMOTE_CANDIDATES: usize = 4;
 const MAX_REMOTE_PROBES: usize = 32;
 /// How many of the silent ones are probed in a round.
 const SILENT_PROBES: usize = 2;
+/// How many of all the others are probed in a round while too few answer, and while none does. The map keeps
+/// executors that have stopped, so there may be any number of those.
+const SCOUTING_PROBES: [usize; 2] = [1, 16];
 
 // The cost of a candidate, in thousandths of its capacity.
 const MAX_WAIT_COST: Millis = 2_000;
@@ -134,6 +137,8 @@ pub struct Executors {
     /// Own machine first, then by rendezvous hash.
     preference: BTreeSet<(bool, u64, NodeId)>,
     candidates: Vec<NodeId>,
+    /// All peers in the order in which they are scouted. Newcomers go first.
+    unscouted: VecDeque<NodeId>,
     /// The last beat of any executor, and since when they have come without a silence. A new leader
     /// counts a holder's silence from before its election, unless it may have been cut off itself.
     heard_at: Millis,
@@ -146,13 +151,14 @@ pub struct Executors {
 
 impl Executors {
     pub fn new(node: NodeId, machine: Text) -> Self {
-        let (peers, preference, candidates) = Default::default();
+        let (peers, preference, candidates, unscouted) = Default::default();
         Self {
             node,
             machine,
             peers,
             preference,
             candidates,
+            unscouted,
             heard_at: 0,
             in_touch_since: 0,
             ticked_at: 0,
@@ -165,7 +171,9 @@ impl Executors {
         self.is_mapped |= change.nodes.iter().any(|info| info.id() == self.node);
         for info in change.nodes.iter().filter(|info| info.role.executes()) {
             let id = info.id();
-            self.preference.remove(&self.rank(id));
+            if !self.preference.remove(&self.rank(id)) {
+                self.unscouted.push_front(id);
+            }
             let peer = self.peers.entry(id).or_default();
             (peer.local, peer.is_own) = (info.machine == self.machine, id == self.node);
             peer.stores = info.role.stores();
@@ -175,7 +183,9 @@ impl Executors {
         let stores = change.nodes.iter().filter(|info| !info.role.executes()).map(|info| info.id());
         for id in stores.chain(change.retired.iter().copied()) {
             self.preference.remove(&self.rank(id));
-            self.peers.remove(&id);
+            if self.peers.remove(&id).is_some() {
+                self.unscouted.retain(|&other| other != id);
+            }
             self.candidates.retain(|&candidate| candidate != id);
         }
     }
@@ -193,8 +203,10 @@ impl Executors {
             return Vec::new();
         }
         self.next_round = now + PROBE_EVERY;
-        self.choose_candidates(now);
-        let (mut probes, mut silent) = (Vec::new(), Vec::new());
+        let scouted = self.choose_candidates(now).min(self.unscouted.len());
+        let others = self.unscouted.iter().take(scouted).filter(|id| !self.candidates.contains(id));
+        let (mut probes, mut silent) = (Vec::from_iter(others.copied()), Vec::new());
+        self.unscouted.rotate_left(scouted);
         for (&id, peer) in &mut self.peers {
             *peer.grants.get_mut() /= 2;
             let holds_leases = std::mem::take(peer.holds_leases.get_mut());
@@ -215,7 +227,8 @@ impl Executors {
         Duration::from_millis(self.next_round.saturating_sub(now))
     }
 
-    fn choose_candidates(&mut self, now: Millis) {
+    /// Returns how many others are to be scouted.
+    fn choose_candidates(&mut self, now: Millis) -> usize {
         self.candidates.clear();
         let (mut probed, mut hopeful, mut has_room) = (0, 0, false);
         for (.., id) in &self.preference {
@@ -227,9 +240,11 @@ impl Executors {
                 let is_large = self.peers.len() - (self.candidates.len() - probed) > REMOTE_CANDIDATES;
                 if has_room && (is_large || self.peers.contains_key(&self.node))
                     || hopeful == REMOTE_CANDIDATES
-                    || probed == MAX_REMOTE_PROBES
                 {
-                    break;
+                    return 0;
+                }
+                if probed >= MAX_REMOTE_PROBES && peer.offer(now).is_none() {
+                    continue;
                 }
                 let untried = peer.probed_since.is_none_or(|since| now < since + SILENCE);
                 probed += 1;
@@ -237,6 +252,8 @@ impl Executors {
             }
             self.candidates.push(*id);
         }
+        let has_left_out = self.candidates.len() < self.peers.len();
+        if has_left_out { SCOUTING_PROBES[usize::from(!self.can_grant(now))] } else { 0 }
     }
 
     pub fn on_beat(&mut self, now: Millis, from: NodeId, mut beat: Beat) {
@@ -350,6 +367,39 @@ mod tests {
     use tidewell_model::cluster::{NodeInfo, Role};
 
     use super::*;
+
+    #[test]
+    fn the_only_executor_that_runs_is_found_among_any_number_that_have_stopped() {
+        for (count, joins_last) in [(33, false), (40, false), (1_000, false), (1_000, true)] {
+            let nodes = Vec::from_iter((0..count).map(|number| {
+                let (name, (address, url)) = (format!("e{number}"), Default::default());
+                let (name, machine) = (name.parse().unwrap(), name.into());
+                NodeInfo { name, role: Role::Executor, machine, zone: None, address, url }
+            }));
+            for running in (0..count).step_by(count / 33) {
+                let (mut executors, mut nodes) = (Executors::new(NodeId(7), "own".into()), nodes.clone());
+                let (id, late) =
+                    (nodes[running].id(), Vec::from_iter(joins_last.then(|| nodes.remove(running))));
+                executors.on_map(&MapChange { nodes, ..MapChange::default() });
+                let end = if joins_last { 11_000 } else { 22_000 };
+                for now in (0..end).step_by(100) {
+                    if now == 10_000 {
+                        executors.on_map(&MapChange { nodes: late.clone(), ..MapChange::default() });
+                    }
+                    let probes = executors.tick(now);
+                    assert!(probes.len() <= MAX_REMOTE_PROBES + SCOUTING_PROBES[1]);
+                    if probes.contains(&id) {
+                        executors.on_beat(
+                            now,
+                            id,
+                            Beat { boot: 1, busy_permille: 0, queue_wait: 0, draining: false },
+                        );
+                    }
+                }
+                assert_eq!(executors.choose(end, None).map(|it| it.node), Some(id), "{running} of {count}");
+            }
+        }
+    }
 
     #[test]
     fn a_saturated_node_lends_its_leases_to_a_separate_executor_but_to_no_other_store() {

@@ -22,6 +22,7 @@ const MIN_BACKOFF: Millis = 50;
 const MAX_BACKOFF: Millis = 30_000;
 /// With full jitter, a crowd of any size then comes back at 100 a second.
 const PAUSE_PER_NEWCOMER: Millis = 20;
+const PAUSE_BETWEEN_LARGE_MAPS: Millis = 250;
 
 /// The nodes behind one seed address, whose name may stand for several.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,6 +49,8 @@ pub(super) struct Greetings {
     crowd: BTreeSet<NodeId>,
     /// A version of the map, and how many newcomers have been given it.
     welcomed: (u64, usize),
+    /// From then on it gives a large map itself again.
+    serves_at: Millis,
 }
 
 impl Member {
@@ -200,14 +203,14 @@ impl Member {
         }
     }
 
-    pub(super) fn welcome(&mut self, newcomer: NodeId, role: Role) {
+    pub(super) fn welcome(&mut self, now: Millis, newcomer: NodeId, role: Role) {
         let answer = if !self.has_map() {
             let (info, seeds) = (self.info.clone(), self.all_seeds());
             ToMember::NoCluster(
                 Unmapped { info, seeds, holds_copies: self.holds_copies, versions: crate::VERSIONS },
                 self.crowd(newcomer),
             )
-        } else if let Some(other) = self.stand_in(newcomer, role) {
+        } else if let Some(other) = self.stand_in(newcomer, role).filter(|_| !self.serves_itself(now, role)) {
             mark!("a seed refers a newcomer onward");
             self.greetings.crowd.clear();
             ToMember::Referral(other)
@@ -220,6 +223,15 @@ impl Member {
             ToMember::Later(self.crowd(newcomer))
         };
         self.send(newcomer, answer);
+    }
+
+    /// The other nodes of a large map may all have stopped, so a seed refers only those that come in a crowd.
+    fn serves_itself(&mut self, now: Millis, role: Role) -> bool {
+        let serves = may_serve(self.info.role, role) && now >= self.greetings.serves_at;
+        if serves {
+            self.greetings.serves_at = now + PAUSE_BETWEEN_LARGE_MAPS;
+        }
+        serves
     }
 
     fn crowd(&mut self, newcomer: NodeId) -> usize {

@@ -251,7 +251,7 @@ impl Member {
             }
             ToMember::Leaving { version } => self.see_off(from, version),
             ToMember::Farewell => self.leave(from),
-            ToMember::Hello(role) => self.welcome(from, role),
+            ToMember::Hello(role) => self.welcome(now, from, role),
             ToMember::NoCluster(seed, crowd) => {
                 self.seeds_without_map.insert(from, seed);
                 self.redraw_lost_map();

@@ -39,7 +39,8 @@ impl Member {
         let news = (is_store || stays)
             .then(|| self.atlas.answer_to(tidings.map_version, tidings.map_digest))
             .flatten();
-        self.send(from, ToMember::Relayed { news, controller: self.controller });
+        let controller = self.controller.filter(|_| !self.misses_the_controller());
+        self.send(from, ToMember::Relayed { news, controller });
     }
 
     pub(super) fn check_on(&mut self, now: Millis, node: NodeId, since: Option<Stamp>) {

@@ -39,7 +39,7 @@ pub(super) struct Uplink {
     ping_shunned_at: Millis,
     /// Beats since the relay or the controller was chosen, or last answered.
     tries: u32,
-    /// Beats to the control group since any answer.
+    /// Beats since the controller last answered, or a relay that hears it.
     unanswered: u32,
     beat_at: Millis,
     /// From then on, a change in the led groups is reported at once.
@@ -142,7 +142,13 @@ impl Member {
         if let Some(relay) = self.uplink.relay.filter(|_| self.uplink.tries >= TRIES_AT_A_RELAY) {
             mark!("a relay is silent, and is passed over");
             tracing::info!(?relay, "passing over a silent relay");
-            self.uplink.shunned.insert(relay);
+            // The others may have stopped with it, so each counts as silent until it has answered a ping.
+            let mut next = Some(relay);
+            while let Some(relay) = next {
+                self.uplink.shunned.insert(relay);
+                next = tree::relay_for(&self.atlas, &self.info, |node| !self.uplink.shunned.contains(&node));
+            }
+            self.uplink.ping_shunned_at = now;
         }
         if now >= self.uplink.ping_shunned_at {
             self.uplink.ping_shunned_at = now + PING_SHUNNED_EVERY;
@@ -184,13 +190,18 @@ impl Member {
         self.rng.random_range(time * 3 / 4..=time)
     }
 
-    /// `relay` has answered, or else the controller.
+    /// `relay` has answered, or else the controller. A relay names no controller while it misses one itself.
     pub(super) fn answered(&mut self, now: Millis, relay: Option<NodeId>, controller: Option<NodeId>) {
-        if relay == self.uplink.relay {
-            (self.uplink.tries, self.uplink.unanswered) = (0, 0);
-            self.uplink.beat_at = now + self.jittered(BEAT);
-            self.controller = controller.or(self.controller);
+        if relay != self.uplink.relay {
+            return;
+        }
+        self.uplink.tries = 0;
+        self.uplink.beat_at = now + self.jittered(BEAT);
+        if controller.is_some() {
+            (self.controller, self.uplink.unanswered) = (controller, 0);
             self.reset_greetings();
+        } else {
+            self.uplink.unanswered = self.uplink.unanswered.saturating_add(1);
         }
     }
 

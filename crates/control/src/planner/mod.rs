@@ -251,7 +251,11 @@ impl Planner {
         }
         let may_seat = has_no_team && now >= self.gathers_until && now >= self.waits_for_lost_until;
         let fleet = may_seat.then(|| self.tally(now, atlas, roll)).flatten();
-        fleet.filter(|it| !it.has_outage()).map(|fleet| teams::seat(&fleet, atlas)).unwrap_or_default()
+        let has_waited = self.outage_since.is_some_and(|since| now >= since + self.policy.outage_grace);
+        fleet
+            .filter(|it| has_waited || !it.has_outage())
+            .map(|fleet| teams::seat(&fleet, atlas))
+            .unwrap_or_default()
     }
 
     /// Puts every group on the fleet's scales. `None` until it is known which stores are up.

@@ -115,3 +115,28 @@ fn late_reports_are_no_final_reason_to_refuse_a_retirement() {
     cluster.loses_reports = false;
     assert_eq!(cluster.ask(question), Ok(Answer::Draining));
 }
+
+#[test]
+fn an_executor_joins_soon_although_all_others_of_a_large_map_have_stopped() {
+    for stopped in [55, 62, 600] {
+        let mut cluster = with_executors(stopped);
+        (0..stopped).for_each(|number| cluster.kill(info(&format!("executor-{number}"), "machine-0").id()));
+        let newcomers =
+            Vec::from_iter((0..5).map(|number| info(&format!("executor-new-{number}"), "machine-0")));
+        newcomers.iter().for_each(|node| cluster.start(node));
+        cluster.run(20_000);
+        let up = those(&mut cluster, Liveness::Up);
+        assert!(newcomers.iter().all(|node| up.contains(&node.id())), "beside {stopped}");
+    }
+}
+
+#[test]
+fn a_relays_answer_does_not_hide_that_all_stores_are_gone() {
+    for executors in [30, 300] {
+        let mut cluster = with_executors(executors);
+        let stores = Vec::from_iter(cluster.infos.values().filter(|it| it.role.stores()).map(NodeInfo::id));
+        stores.into_iter().for_each(|store| cluster.kill(store));
+        cluster.run(45_000);
+        assert!(cluster.members.values().all(|member| member.is_cut_off(cluster.now)), "{executors}");
+    }
+}

@@ -341,6 +341,17 @@ fn stores_that_are_back_from_an_outage_keep_their_copies_though_their_leaders_he
 }
 
 #[test]
+fn stores_that_join_during_an_outage_get_their_share_once_it_has_been_sat_out() {
+    let mut cluster = grown_to(12);
+    stores_that_no_quorum_needs(&cluster).iter().for_each(|store| cluster.kill(store.id()));
+    cluster.run(20_000);
+    (12..15).for_each(|number| cluster.start(&store(number)));
+    cluster.run(cluster.policy.outage_grace + 120_000);
+    assert_whole(&mut cluster);
+    assert!(copies(&cluster).0 > 0 && leaders(&cluster).0 > 0);
+}
+
+#[test]
 fn stores_that_are_back_from_an_outage_are_not_taken_for_idle_by_a_controller_that_never_heard_them() {
     let mut cluster = grown_to(12);
     let control = cluster.groups[&CONTROL_GROUP].route.replicas.clone();
