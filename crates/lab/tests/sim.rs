@@ -230,6 +230,14 @@ fn requests_keep_their_policies_and_their_parts_in_order() {
 }
 
 #[test]
+fn restores_of_one_space_beside_releases_widen_no_right_and_lose_no_timer_or_change() {
+    let summary = run_all(0..12, tidewell_lab::sim::run_put_back);
+    for what in ["restores of one space", "releases", "forbidden runs", "timers"] {
+        assert!(summary.counts[what] > 20, "{summary}");
+    }
+}
+
+#[test]
 fn no_run_sees_half_a_release_and_each_rollout_ends() {
     let summary = run_all(0..16, tidewell_lab::sim::run_releases);
     assert!(

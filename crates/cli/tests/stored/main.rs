@@ -1,6 +1,7 @@
 //! Data that a released version wrote must open, whole, in every later one. `write` made the archives.
 
 mod deleted;
+mod released;
 
 use std::fmt::Display;
 use std::process::Command;

@@ -35,10 +35,15 @@ const CURSOR_BYTES: usize = 64 << 10;
 const BATCH_BYTES: usize = limits::EDIT_BYTES;
 const STEPS_AT_ONCE: usize = 64;
 
+/// All have one length in a message, so that a simulated run repeats itself.
+fn new_pin() -> u64 {
+    RandomState::new().hash_one(()) | 1 << 63
+}
+
 /// Pins one state of all shards, and answers with the first cursor of each.
 pub async fn cut(gateway: &Gateway, claims: &Claims) -> Answer {
     claims.require_admin()?;
-    let pinned = pin_all(gateway, CutStep::Pin(RandomState::new().hash_one(())), |_| true).await?;
+    let pinned = pin_all(gateway, CutStep::Pin(new_pin()), |_| true).await?;
     let cursor = |(Part { range, era, .. }, response)| match response {
         Response::Pinned(pin) => Ok(Cursor { pin, range, era, after: None }),
         _ => Err(wrong_response()),
@@ -51,7 +56,7 @@ pub async fn cut(gateway: &Gateway, claims: &Claims) -> Answer {
 pub async fn marked_cut(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) -> Answer {
     claims.require_admin()?;
     let follower = decoded(body, "the request", CURSOR_BYTES).await?;
-    let pin = CutStep::PinAndMark(RandomState::new().hash_one(()), follower);
+    let pin = CutStep::PinAndMark(new_pin(), follower);
     let pinned = pin_all(gateway, pin, |restoring| !matches!(restoring, Restoring::PutBack(_))).await?;
     let marked = |(Part { range, era, .. }, response)| match response {
         Response::Marked(marked) => {

@@ -22,6 +22,7 @@ mod machine;
 mod mender;
 mod missed_splits;
 mod nearly_full;
+mod put_back;
 mod ready;
 mod releases;
 mod requests;
@@ -70,6 +71,7 @@ pub use self::lost_majority::{
 pub use self::mender::run_mender;
 pub use self::missed_splits::{run_return_after_missed_splits, run_return_of_a_named_store};
 pub use self::nearly_full::run_new_leaders_on_a_nearly_full_disk;
+pub use self::put_back::run_put_back;
 pub use self::ready::run_readiness;
 pub use self::releases::run_releases;
 pub use self::requests::run_requests;
@@ -166,6 +168,9 @@ pub struct Args {
     /// Checks only that spaces go from one whole release to another, as an operator releases and rolls back
     #[arg(long, group = "scenario")]
     releases: bool,
+    /// Restores single spaces beside releases, confinement and a change feed
+    #[arg(long, group = "scenario")]
+    put_back: bool,
     /// Checks only requests' retries, limits, cancels and streamed answers
     #[arg(long, group = "scenario")]
     requests: bool,
@@ -246,6 +251,7 @@ fn simulate(args: &Args) -> Result<Summary> {
         _ if args.schedules => run_schedules,
         _ if args.hooks => run_hooks,
         _ if args.releases => run_releases,
+        _ if args.put_back => run_put_back,
         _ if args.requests => run_requests,
         _ if args.twins => run_twins,
         _ if args.bulky => run_bulky,

@@ -9,8 +9,8 @@ use tidewell_control::Activity;
 use tidewell_gateway::Backend;
 use tidewell_model::cluster::MapChange;
 use tidewell_model::message::ReadJob;
-use tidewell_model::request::Response;
-use tidewell_model::storage::View;
+use tidewell_model::request::{Request, Response};
+use tidewell_model::storage::SharedView;
 use tidewell_model::{Message, Millis, NodeId};
 use tidewell_node::cores::delegation::{News, Report};
 use tidewell_node::cores::leaders::Load;
@@ -21,6 +21,7 @@ use tidewell_node::cores::tick::{Spent, TickSizer};
 use tidewell_node::cores::vitals::Vitals;
 use tidewell_replica::memory::{MemoryEngine, MemorySnapshot};
 use tidewell_replica::{SnapshotJob, WriteError};
+use tidewell_store::Pins;
 
 use super::attempts::Attempts;
 use super::copies::Copies;
@@ -39,7 +40,7 @@ enum Operation {
     FlushEngine {
         is_done: bool,
     },
-    Read(Arc<dyn View>, Box<ReadJob>),
+    Read(SharedView, Box<ReadJob>),
     Snapshot(SnapshotJob),
     Warmup(MemorySnapshot, Warmup),
     Send(NodeId, Box<Message>),
@@ -55,6 +56,7 @@ pub struct SimStore {
     under_way: BTreeMap<(Millis, u64), Operation>,
     begun: u64,
     attempts: Attempts,
+    pins: Pins,
     last_sync_at: Millis,
     copying: Copying,
     period: TickSizer,
@@ -92,6 +94,7 @@ impl SimStore {
         let (port, disk) = (port.clone(), disk.clone());
         Self {
             attempts: Attempts::new(port.world.clone()),
+            pins: Pins::new(port.me),
             port,
             disk,
             host,
@@ -132,7 +135,10 @@ impl SimStore {
             }
             Operation::Read(snapshot, job) => {
                 let hash = job.hash();
-                let mut served = tidewell_store::serve(*job, &*snapshot, self.port.now());
+                let mut served = match &job.request {
+                    Request::Pinned(read) => self.pins.serve(&job, read, snapshot, self.port.now()),
+                    _ => tidewell_store::serve(*job, &*snapshot, self.port.now()),
+                };
                 if let Message::Reply { result: Ok(Response::Loaded(reply)), .. } = &mut served.message
                     && self.port.world.knobs.stints_loads
                 {
@@ -196,7 +202,7 @@ impl SimStore {
         }
     }
 
-    fn read(&mut self, view: Arc<dyn View>, job: ReadJob) {
+    fn read(&mut self, view: SharedView, job: ReadJob) {
         self.begin(self.disk_time(self.port.world.knobs.max_read_delay), Operation::Read(view, job.into()));
     }
 
