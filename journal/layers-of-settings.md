@@ -38,6 +38,8 @@ Those marked *reasoned* were not built.
 - Before `finalize`, the settings that waited for a rollback hid those of a later program of that name.
 - An empty config counted as the space's own under a release whose config is no object.
 
+`tidewell-lab sim --put-back` restores single spaces under faults and splits, beside releases, spaces' own confinement, timers and a feed. It takes the command's steps itself, since the command blocks on HTTP. It has no trials, rollbacks or ends.
+
 ## Cost
 
 One more row for each program of a release or project in each space, with a copy of its settings. One more read for `GET` of a program, and one more of the library's list for a release. Nothing on the path of an event. None of this was timed.

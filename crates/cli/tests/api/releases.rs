@@ -687,3 +687,16 @@ fn a_restored_space_has_its_releases_rights_though_that_has_exchanged_them_since
         json!([["read:b/"], ["b"], []])
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: the delayed send is not named")]
+fn known_issue_a_dry_run_misses_a_delayed_send_from_another_space() {
+    let (home, mut programs) = (Space::new(), project(1));
+    programs["p"]["acceptFrom"] = json!([home.name]);
+    release(&home, programs);
+    let target = &tenants(&home, 1)[0];
+    home.deploy("p", "on: { later(ctx, address) { ctx.send(address, 1, { delayMs: 3_600_000 }) } }");
+    home.run("later", json!(format!("{}/p/only1", target.name)));
+    let found = begin(&home, json!({ "programs": project(2), "dryRun": true }));
+    assert!(found["stranded"] != json!([]), "known issue: the delayed send is not named");
+}

@@ -186,16 +186,18 @@ impl Run {
     async fn fetch<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<Option<T>> {
         let request = Request::new(Method::POST, path).body(postcard::to_stdvec(body)?);
         let answer = self.client.send_retrying(&request).await?;
-        (answer.status != 404).then(|| Ok(postcard::from_bytes(&answer.success()?.body)?)).transpose()
+        let has_ended = answer.status == 404 || answer.to_string().contains("load_failed");
+        (!has_ended).then(|| Ok(postcard::from_bytes(&answer.success()?.body)?)).transpose()
     }
 
-    /// It begins again if a snapshot ends.
+    /// As the command does, it begins again if a snapshot ends or its copy is damaged.
     async fn back_up(&self) -> Result<Backup> {
         'anew: loop {
             let (cut, mut backup) = (self.fetch::<Cut>("/v1/backup", &()).await?, Backup::new());
             let Some(Cut { mut cursors, .. }) = cut else { continue };
             while let Some(cursor) = cursors.pop() {
                 let Some(RowPage { pieces, next }) = self.fetch("/v1/backup/rows", &cursor).await? else {
+                    sleep(Duration::from_secs(1)).await;
                     continue 'anew;
                 };
                 pieces.into_iter().for_each(|it| backup.entry(it.space).or_default().extend(it.rows));

@@ -223,10 +223,7 @@ impl Edit<'_, part::Restore> {
     fn reopen(&mut self) -> Result<()> {
         // The move is checked as that of an open space, and made without triggers.
         let closed = self.header.restoring_mut().take();
-        let next = match self.programs().plan_move() {
-            Err(Problem::Refused(_)) => None,
-            next => next?,
-        };
+        let next = self.programs().plan_move().ok().flatten();
         *self.header.restoring_mut() = closed;
         next.map_or(Ok(()), |next| self.programs().make_move(next))?;
         *self.header.restoring_mut() = None;
