@@ -21,6 +21,6 @@ Now the size of a file, of the first two levels and of a compaction follow the f
 
 **What it costs.** A large disk gives up about 7 GiB. With under 20 GiB free, rows are rewritten more often. That was not timed.
 
-**What is left.** Nothing holds a compaction back on a disk that something else has filled.
+**What is left.** Nothing holds a compaction back on a disk that something else has filled. [The store outlasts its failure](a-store-with-a-full-disk-never-started.md).
 
 **Tests.** The two `…_three_quarters_of_its_disk_and_no_compaction_fills_it` run a real engine against a computed disk of 50 MB. No test fills a real one.

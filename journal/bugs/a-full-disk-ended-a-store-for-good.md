@@ -6,6 +6,6 @@
 
 **Fix.** A node that ends for lack of room, at a start too, replaces itself with a new process, which first waits 5 s.
 
-**Left.** A compaction can still take the last room on such a disk, which now costs a restart.
+**Left.** A compaction can still take the last room on such a disk, which cost a restart until [the log waited for that](a-store-with-a-full-disk-never-started.md).
 
 **Test.** `a_store_whose_log_has_found_no_room_comes_back_by_itself`.

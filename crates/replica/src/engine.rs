@@ -99,6 +99,11 @@ pub trait Engine: View {
         self.is_full()
     }
 
+    /// How many bytes of rows its disk has room to take at once.
+    fn fitting_bytes(&self) -> Option<usize> {
+        None
+    }
+
     /// Changes for as long as it works off what it has taken.
     fn progress(&self) -> u64 {
         0

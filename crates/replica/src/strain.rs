@@ -12,6 +12,8 @@ pub(crate) struct Strain {
     /// See [`Engine::is_full`] and [`Engine::is_brimming`].
     pub is_full: bool,
     pub is_brimming: bool,
+    /// See [`Engine::fitting_bytes`].
+    pub fitting_bytes: Option<usize>,
     full_at: Option<Millis>,
     progress: u64,
     /// When it last had room, or got on with its work.
@@ -28,6 +30,7 @@ impl Strain {
     pub fn observe(&mut self, engine: &impl Engine, now: Millis) -> bool {
         let (before, progress) = ((self.is_full, self.is_brimming), engine.progress());
         (self.is_full, self.is_brimming) = (engine.is_full(), engine.is_brimming());
+        self.fitting_bytes = engine.fitting_bytes();
         if std::mem::replace(&mut self.progress, progress) != progress || !(before.0 && self.is_full) {
             self.moved_at = now;
         }

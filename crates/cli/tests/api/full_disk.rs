@@ -79,7 +79,7 @@ fn a_store_whose_log_has_found_no_room_comes_back_by_itself() {
     let body = format!("{:?}", "x".repeat(900_000));
     eventually("the failed write", || {
         _ = agent.put(&url).header("authorization", format!("Bearer {token}")).send(&body);
-        space.cluster.logs().contains("until the disk has room").then_some(())
+        space.cluster.logs().contains("until the disk has room: it needs up to").then_some(())
     });
     std::fs::remove_file(next_file).unwrap();
     let space = Space::once_ready(space.into_cluster(), "tenant");

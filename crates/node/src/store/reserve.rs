@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use tidewell_model::message::Room;
-use tidewell_replica::disk::DiskEngine;
+use tidewell_replica::disk::{DataFolder, DiskEngine};
 
 const MOST_BY_DEFAULT: u64 = 4 << 30;
 /// With more to spare, no leader could write it all between two measurements.
@@ -20,9 +20,12 @@ struct Volume {
 }
 
 impl Volume {
+    /// The fullest, if parts of the folder are links to others.
     fn of(folder: &Path) -> Option<Self> {
-        let about = rustix::fs::statvfs(folder).ok()?;
-        Some(Self { free: about.f_bavail * about.f_frsize, size: about.f_blocks * about.f_frsize })
+        let volumes = DataFolder::places_in(folder).into_iter().flat_map(rustix::fs::statvfs);
+        let volumes =
+            volumes.map(|it| Self { free: it.f_bavail * it.f_frsize, size: it.f_blocks * it.f_frsize });
+        volumes.min_by_key(|volume| volume.free)
     }
 
     fn usual_reserve(self) -> u64 {
@@ -74,16 +77,21 @@ impl Reserve {
     }
 
     /// The free bytes beyond the reserve and the engine's lasting claims. A disk that cannot be measured is left to fail a write.
-    pub fn room(&mut self, engine: &DiskEngine) -> Option<u64> {
+    pub fn room(&mut self, engine: &mut DiskEngine) -> Option<u64> {
         self.room_on(engine, Volume::of)
     }
 
-    fn room_on(&mut self, engine: &DiskEngine, measure: impl FnOnce(&Path) -> Option<Volume>) -> Option<u64> {
+    fn room_on(
+        &mut self,
+        engine: &mut DiskEngine,
+        measure: impl FnOnce(&Path) -> Option<Volume>,
+    ) -> Option<u64> {
         // In this order, so that rows which reach the disk meanwhile are not missed.
         let (buffered, for_compactions) = (engine.buffered_bytes(), engine.room_to_compact());
         let Some(volume) = measure(&self.folder) else { return self.is_touched.then_some(0) };
         let (free, reserve) = (volume.free, self.bytes_on(volume));
         engine.note_free_disk(free.saturating_sub(2 * self.least_on(volume)));
+        engine.fit_buffers_to(free);
         // A new row takes its bytes twice: in its file, and while that is compacted.
         let claimed = for_compactions + 2 * buffered;
         let room_to_fetch = free.saturating_sub(claimed).saturating_sub(self.least_on(volume)) / 2;
@@ -152,7 +160,7 @@ mod tests {
     use std::time::{Duration, Instant};
 
     use tidewell_model::storage::Table;
-    use tidewell_replica::disk::{DataFolder, Disk};
+    use tidewell_replica::disk::Disk;
     use tidewell_replica::{Engine, EngineWrite};
 
     use super::*;
@@ -186,7 +194,7 @@ mod tests {
             let measure = |it: &Path| {
                 Some(Volume { free: DISK_BYTES.saturating_sub(Self::used(it)), size: DISK_BYTES })
             };
-            self.1.room_on(&self.0, measure).unwrap()
+            self.1.room_on(&mut self.0, measure).unwrap()
         }
 
         fn room_to_fetch(&mut self) -> u64 {
@@ -262,6 +270,37 @@ mod tests {
             store.0.room_to_compact() >= largest_file,
             "a start claims room before the first measurement"
         );
+    }
+
+    #[test]
+    fn a_part_that_is_a_link_to_a_fuller_volume_is_measured_there() {
+        let folder = tempfile::tempdir().unwrap();
+        assert!(Volume::of(folder.path()).unwrap().free > 0);
+        std::os::unix::fs::symlink("/proc", folder.path().join("state")).unwrap();
+        assert_eq!(Volume::of(folder.path()).unwrap().free, 0);
+    }
+
+    #[test]
+    fn a_store_on_a_full_disk_ends_its_buffers_early() {
+        let mut store = Store::open(tempfile::tempdir().unwrap());
+        store.1.room_on(&mut store.0, |_| Some(Volume { free: 10_000_000, size: DISK_BYTES }));
+        let ended_after = (0..100).find(|&key| {
+            store.put([key; 16]);
+            store.0.is_ready_for_flush()
+        });
+        assert!(ended_after.is_some_and(|rows| rows < 15), "{ended_after:?}");
+    }
+
+    #[test]
+    fn each_kind_of_work_stops_above_the_next_and_none_gets_the_last_quarter_of_the_reserve() {
+        let mut store = Store::open(tempfile::tempdir().unwrap());
+        let offers = [9, 7, 5, 3, 1].map(|eighths| {
+            let free = eighths * DISK_BYTES / 80;
+            let room = store.1.room_on(&mut store.0, |_| Some(Volume { free, size: DISK_BYTES }));
+            let offer = store.1.offer().unwrap();
+            [room > Some(0), offer.may_grow, offer.takes_arrivals, offer.spare > 0].map(u8::from)
+        });
+        assert_eq!(offers, [[1, 1, 1, 1], [0, 1, 1, 1], [0, 0, 1, 1], [0, 0, 0, 1], [0, 0, 0, 0]]);
     }
 
     #[test]

@@ -13,12 +13,13 @@ use tidewell_model::ShardId;
 use tidewell_model::storage::{HashRange, Period, ReadError, Scan, Table, View};
 
 use super::buffer::{Buffer, Moment, Pool, Times};
+use super::full::free_bytes;
 use super::importer::Importer;
 use super::layers::{Below, DiskSnapshot, Layer};
 use super::reclaim::{self, Reclaimer};
 use super::rocks::{Compactor, Rocks, RocksSnapshot, Shrinkage};
 use super::throttle::Throttle;
-use super::tuning::Budget;
+use super::tuning::{Budget, buffers_fitting};
 use super::worker::{Worker, giving_way};
 use super::write_back::{self, Job, Written};
 use super::{DataFolder, OpenError};
@@ -51,6 +52,8 @@ pub struct DiskEngine {
     waiting: Waiting,
     pool: Pool,
     budget: Budget,
+    /// What all buffers may hold for the sake of the disk.
+    fitting_bytes: usize,
     /// The share of the buffers' memory at which the newest ends.
     ends_at: f64,
     throttle: Throttle,
@@ -95,6 +98,7 @@ impl DiskEngine {
             waiting,
             pool,
             budget,
+            fitting_bytes: buffers_fitting(free_bytes(&folder.state_path())),
             ends_at: next_end(0.0),
             throttle: Throttle::default(),
             now: Arc::default(),
@@ -152,6 +156,11 @@ impl DiskEngine {
         self.rocks.note_free_disk(bytes);
     }
 
+    /// Buffers are kept so small that their files fit in this much free disk.
+    pub fn fit_buffers_to(&mut self, free_bytes: u64) {
+        self.fitting_bytes = buffers_fitting(free_bytes);
+    }
+
     /// Whether rows that have been flushed wait for their first compaction.
     pub fn has_new_files(&self) -> bool {
         self.rocks.has_new_files()
@@ -185,7 +194,11 @@ impl DiskEngine {
     }
 
     fn share_of(&self, buffers: &[(Arc<Buffer>, usize)]) -> f64 {
-        buffers.iter().map(|(_, bytes)| bytes).sum::<usize>() as f64 / self.budget.buffers_bytes as f64
+        buffers.iter().map(|(_, bytes)| bytes).sum::<usize>() as f64 / self.buffers_bytes() as f64
+    }
+
+    fn buffers_bytes(&self) -> usize {
+        self.budget.buffers_bytes.min(self.fitting_bytes)
     }
 
     fn newest_share(&self) -> f64 {
@@ -295,7 +308,7 @@ impl Engine for DiskEngine {
         let bytes = self.newest().bytes();
         let added = bytes.saturating_sub(std::mem::replace(&mut self.buffers[0].1, bytes));
         let in_memory =
-            (SHARE_WHEN_BEHIND - self.share_of(self.unwritten())).max(0.0) * self.budget.buffers_bytes as f64;
+            (SHARE_WHEN_BEHIND - self.share_of(self.unwritten())).max(0.0) * self.buffers_bytes() as f64;
         self.throttle.charge(Instant::now(), added, self.rocks.backlog(), in_memory);
         self.pace_write_back();
         Ok(())
@@ -332,6 +345,10 @@ impl Engine for DiskEngine {
 
     fn is_brimming(&self) -> bool {
         self.is_beyond(1.0)
+    }
+
+    fn fitting_bytes(&self) -> Option<usize> {
+        Some(self.fitting_bytes)
     }
 
     fn progress(&self) -> u64 {

@@ -265,6 +265,11 @@ impl DataFolder {
         Ok(Vec::from_iter(BTreeSet::from_iter(entries.iter().filter_map(number))))
     }
 
+    /// Where the folder at `path` has files. Each may be on a volume of its own.
+    pub fn places_in(path: &Path) -> [PathBuf; 3] {
+        [path.into(), path.join(LOG), path.join(STATE)]
+    }
+
     pub(super) fn log_path(&self) -> PathBuf {
         self.path.join(LOG)
     }

@@ -33,6 +33,12 @@ impl Budget {
     }
 }
 
+/// What all write buffers may hold beside so much free disk. The files that wait for a batch then leave room for merging one,
+/// so that a start on a full disk works its log off in pieces, each of which may free room for the next.
+pub fn buffers_fitting(free_bytes: u64) -> usize {
+    (free_bytes as usize / 5).max(2 * MIB)
+}
+
 /// New files are merged in batches of this many, or fewer on a tight disk. The first level's fill is counted in batches.
 pub const BATCH_FILES: usize = 16;
 /// At an even pace, the level nearly fills again meanwhile. Between these fills, compaction's rests shrink to nothing.

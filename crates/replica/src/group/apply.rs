@@ -24,6 +24,8 @@ impl<T> Group<T> {
         let is_strained = self.leadership.is_none()
             && context.strain.was_full_within(context.config.election_ms, context.now);
         let most_bytes = if is_strained { APPLY_BYTES / 32 } else { APPLY_BYTES };
+        // All groups' rows of one round go into one file.
+        let most_bytes = context.strain.fitting_bytes.map_or(most_bytes, |all| most_bytes.min(all / 32));
         while bytes < most_bytes && self.can_apply(context) {
             let next = self.log().cached_after(self.record.applied.index).next();
             let entry = next.expect("unapplied entries are in memory").clone();

@@ -26,6 +26,8 @@ struct Faults {
     /// What the disk has, while the real file plays the page cache.
     on_disk: Option<Vec<u8>>,
     syncs: usize,
+    /// How many of the next writes at an offset find the disk full.
+    refused_writes: usize,
 }
 
 fn with<T>(file: &Path, act: impl FnOnce(&mut Faults) -> T) -> T {
@@ -66,6 +68,11 @@ pub fn fail_next_sync(file: &Path) {
 /// After so many more, a sync reports an error although it has written everything.
 pub fn misreport_sync(file: &Path, after: usize) {
     with(file, |faults| faults.failing_syncs = [vec![true], vec![false; after]].concat());
+}
+
+/// Returns how many of the earlier ones were left.
+pub fn refuse_writes(file: &Path, count: usize) -> usize {
+    with(file, |faults| std::mem::replace(&mut faults.refused_writes, count))
 }
 
 pub fn set_unreadable(file: &Path, is_unreadable: bool) {
@@ -170,6 +177,17 @@ unsafe extern "C" fn pread(fd: c_int, buffer: *mut c_void, bytes: usize, at: i64
         // SAFETY: The caller vouches for its buffer.
         None => unsafe { libc::syscall(libc::SYS_pread64, fd, buffer, bytes, at) as isize },
     }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pwrite(fd: c_int, buffer: *const c_void, bytes: usize, at: i64) -> isize {
+    let refuse =
+        |faults: &mut Faults| faults.refused_writes.checked_sub(1).map(|left| faults.refused_writes = left);
+    if with(&path_of(fd), refuse).is_some() {
+        return fail(libc::ENOSPC) as isize;
+    }
+    // SAFETY: The caller vouches for its buffer.
+    unsafe { libc::syscall(libc::SYS_pwrite64, fd, buffer, bytes, at) as isize }
 }
 
 #[unsafe(no_mangle)]

@@ -110,3 +110,15 @@ fn no_write_follows_a_new_file_that_failed_while_the_log_shrank() {
         assert_eq!(open(after.path()).log.groups().unwrap()[0].last_index, Some(failed - 1));
     }
 }
+
+#[test]
+fn a_write_of_the_log_waits_for_a_disk_that_is_full_for_a_moment() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = open(folder.path());
+    let file = file_in(folder.path().join("log"), ".raftlog");
+    kernel::refuse_writes(&file, 5);
+    append(&disk, 1).unwrap();
+    assert_eq!(kernel::refuse_writes(&file, 0), 0);
+    drop(disk);
+    assert_eq!(open(folder.path()).log.groups().unwrap()[0].last_index, Some(1));
+}

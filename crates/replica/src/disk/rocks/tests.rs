@@ -691,11 +691,11 @@ fn a_look_at_a_space_that_has_lost_a_few_rows_reads_only_a_few() {
     let rocks = open(dir.path());
     set_perf_stats(PerfStatsLevel::EnableCount);
     let mut context = PerfContext::default();
-    context.reset();
     shrink_spaces(&rocks, 4, 2_000, 2);
+    context.reset();
     assert!(!rocks.compact_emptied());
-    let read = context.metric(PerfMetric::IterReadBytes);
-    assert!((1..400_000).contains(&read), "{read}");
+    let read = context.metric(PerfMetric::BlockReadByte);
+    assert!((1..1_000_000).contains(&read), "{read}");
 }
 
 #[test]
@@ -721,4 +721,38 @@ fn a_space_that_has_gained_more_rows_than_it_has_lost_has_not_shrunk() {
         }
         assert!(shrinkage.is_empty(), "{deleted}");
     }
+}
+
+#[test]
+fn a_compaction_or_flush_that_finds_no_room_stops_no_write() {
+    let dir = tempfile::tempdir().unwrap();
+    let rocks = open(dir.path());
+    write_files(&rocks, 2);
+    let next = rocks.files().all().map(|file| file.name[1..7].parse::<u64>().unwrap()).max().unwrap() + 1;
+    let outputs = (next..next + 10).map(|number| rocks.folder.state_path().join(format!("{number:06}.sst")));
+    // RocksDB removes some itself.
+    let fill = || outputs.clone().for_each(|file| drop(std::os::unix::fs::symlink("/dev/full", file)));
+    fill();
+    let job = rocks.plan(|it| it.batch()).unwrap();
+    assert!(crate::disk::is_lack_of_room(&rocks.run_in_turn(&job, 0).unwrap_err()));
+    fill();
+    rocks.shield_from_search().unwrap();
+    outputs.filter(|file| file.is_symlink()).for_each(|file| drop(fs::remove_file(file)));
+    rocks.run_in_turn(&job, 0).unwrap();
+    write_files(&rocks, 1);
+}
+
+#[test]
+fn leftovers_go_without_any_row() {
+    let dir = tempfile::tempdir().unwrap();
+    let rocks = open(dir.path());
+    write_files(&rocks, 2);
+    let folder = rocks.folder.clone();
+    drop(rocks);
+    let leftovers = [NEW_FILE, "LOG.old.1"].map(|name| folder.state_path().join(name));
+    leftovers.iter().for_each(|file| fs::write(file, "part").unwrap());
+    remove_leftovers(&folder).unwrap();
+    assert!(!leftovers.iter().any(|file| file.exists()));
+    let rocks = Arc::new(Rocks::open(&folder, false, &Budget::of(0)).unwrap());
+    assert_eq!(rocks.snapshot().get(Table::Data, b"key"), Ok(Some("value".into())));
 }
