@@ -81,6 +81,7 @@ A leader rewrites those that are under its old key, or in plain text as in forma
 | Queues | `u` | seq, number | Delayed send that is due, and waits for the `(timers)` event with that seq | by the wave that finishes that event |
 | Queues | `s` | time to look at it, number | A running schedule: program, stream, cron, zone, its next tick, and the seq of its last event | moved by each tick; by a pause, a removal or a deploy without it |
 | Queues | `h` | due time, seq | HTTP request | when answered or given up |
+| Queues | `b` | seq | From format 7: the large body of a request that has been put off | with the request |
 | Queues | `a` | seq | From format 6: how many attempts this request has begun, and how many may have arrived | with the request |
 | Queues | `k` | program, key | From format 6: where the request with this key lies | with the request |
 | Queues | `w` | seq | The values of secrets that this request's attempts have carried, encrypted | with the request |
