@@ -53,7 +53,7 @@ So plain code pays up to 4%, and a package that makes functions in each run 60 t
 
 ## The checked engine
 
-The feature `checked` builds the engine with its assertions, poisons new frames and freed small blocks, and gives programs a count of live objects and of the peak. `scripts/test` runs the tests of programs with it too.
+The feature `checked` builds the engine with its assertions, poisons new frames and freed small blocks, and gives programs a count of live objects and of the peak. `scripts/test` runs the comparisons of programs with it too.
 A second engine in every build would have slowed each build, and needed a choice of stencils at run time. The first build with assertions crashed as it started, and stopped doing so without the engine's debugging lists, which our allocation does not keep.
 
 `tests/programs/frames.rs` writes random functions around each limit: 32, 128, 256 and 1,024 slots, 60 operands, 64 arguments or keys, and 12 KB of bytecode. Each runs interpreted, compiled, and compiled by a translation that remembers no variable.
