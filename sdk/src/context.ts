@@ -206,7 +206,7 @@ export type HttpReply<ReplyContext = Untyped> =
       mayHaveArrived: boolean;
     };
 
-/** The payload that the `streamTo` stream of a `request` gets. The parts come in order, and before the reply. */
+/** The payload that the `streamTo` stream of a `request` gets. The parts come in order, and before the reply. One that fails ends the request. */
 export interface HttpPart<ReplyContext = Untyped> {
   context: ReplyContext;
   /** When it rises, the answer starts over: drop the text of earlier attempts. */

@@ -20,14 +20,9 @@ pub enum HttpOrder {
     GoOn(AttemptId),
     /// The attempt is to be broken off. Its end is still reported.
     Stop(AttemptId),
-    /// The same for all [tethered](HttpTicket::is_tethered) attempts of these spaces, whose leadership has ended.
-    StopTethered(HashRange),
-}
-
-impl HttpOrder {
-    pub fn is_tethered(&self) -> bool {
-        matches!(self, Self::Start(job) if job.ticket.is_tethered())
-    }
+    /// The same for all attempts of these spaces, whose leadership has ended. The next leader could neither count them,
+    /// nor take their parts, nor break them off for a cancel.
+    StopAll(HashRange),
 }
 
 impl From<HttpOrder> for Action {
@@ -79,6 +74,8 @@ pub struct Due {
     pub(crate) host: Host,
     pub(crate) limit: Option<Box<(LimitName, Limit)>>,
     pub(crate) is_streamed: bool,
+    /// It has had a turn before.
+    pub(crate) is_retry: bool,
 }
 
 impl Due {
@@ -96,6 +93,7 @@ impl Due {
             host,
             limit,
             is_streamed: pending.is_some_and(|it| it.request.policy().stream_to.is_some()),
+            is_retry: pending.is_some_and(|it| it.tries > 0 || it.attempt > 1 || key.0 > it.since),
         }
     }
 
@@ -119,10 +117,18 @@ pub struct HttpJob {
     pub body: Option<Bytes>,
     /// How long to wait for a silent server.
     pub timeout: Millis,
+    /// By the node's monotonic clock: from then on it must not leave, and ends as [`HttpResult::Unsent`].
+    pub deadline: Option<Millis>,
     /// Its program's `can` names the host.
     pub is_granted: bool,
     /// For traces.
     pub step: tidewell_model::trace::Step,
+}
+
+impl HttpJob {
+    pub fn is_late(&self, now: Millis) -> bool {
+        self.deadline.is_some_and(|deadline| now >= deadline)
+    }
 }
 
 /// Names an attempt.
@@ -143,11 +149,6 @@ pub struct HttpTicket {
 impl HttpTicket {
     pub fn id(&self) -> AttemptId {
         AttemptId { space: self.space.clone(), key: self.key, number: self.attempt }
-    }
-
-    /// Whether it must end with its leadership, since the next leader could neither count it nor take its parts.
-    pub fn is_tethered(&self) -> bool {
-        self.is_limited || self.is_streamed
     }
 
     /// Whether the body of a response with this status is to be reported in parts.

@@ -10,6 +10,7 @@ use std::time::Duration;
 use flate2::{Compression, write::GzEncoder};
 use serde_json::{Value, json};
 use tidewell_lab::local::LocalCluster;
+use tidewell_model::cluster::Role;
 
 use crate::backups::{back_up, run, small};
 use crate::support::{Space, assert_contains, each, eventually, options, source, stdout};
@@ -142,6 +143,29 @@ fn a_large_answer_comes_in_parts_of_at_most_the_limit_also_if_it_is_compressed()
 }
 
 #[test]
+fn an_event_stream_is_utf_8_and_one_that_ends_within_a_character_or_its_gzip_starts_over() {
+    const TEXT: &str = "data: 潮";
+    let (space, url) = reader_of(|number, path, Answer(connection)| {
+        let (mut body, mut head) = (Vec::from(TEXT), "content-type: text/event-stream; charset=latin1");
+        if path == "/gzip" {
+            let mut packed = GzEncoder::new(Vec::new(), Compression::fast());
+            packed.write_all(&body)?;
+            (body, head) = (packed.finish()?, "content-encoding: gzip");
+        }
+        match number % 2 {
+            0 => _ = body.pop(),
+            _ => body.extend(if path == "/gzip" { &b"\r\n"[..] } else { b"" }),
+        }
+        write!(connection, "HTTP/1.1 200 OK\r\n{head}\r\nconnection: close\r\n\r\n")?;
+        connection.write_all(&body)
+    });
+    for path in ["plain", "gzip"] {
+        let reply = reply_to(&space, json!({ "url": format!("{url}/{path}"), "retry": { "attempts": 2 } }));
+        assert_eq!(json!([reply["status"], reply["attempts"], reply["got"]["text"]]), json!([200, 2, TEXT]));
+    }
+}
+
+#[test]
 fn only_a_success_is_streamed_and_one_that_breaks_off_starts_over() {
     let (space, url) = reader_of(|number, path, answer| {
         answer.head(match path {
@@ -244,6 +268,31 @@ fn a_stream_ends_once_its_program_loses_its_right_or_can_take_no_parts() {
         let request = failures.as_array().unwrap().iter().find(|it| it["payload"]["url"].is_string());
         assert_eq!(request.unwrap()["error"]["code"], code, "{failures}");
     }
+}
+
+/// No later leader could break it off for a cancel.
+#[test]
+fn any_attempt_is_broken_off_when_its_leader_steps_down() {
+    let stages = Arc::new(AtomicUsize::new(0));
+    let (space, url) = reader_of({
+        let stages = stages.clone();
+        move |_, _, Answer(connection)| {
+            stages.fetch_add(1, SeqCst);
+            _ = io::copy(connection, &mut io::sink());
+            stages.fetch_add(1, SeqCst);
+            Ok(())
+        }
+    });
+    space.deploy(
+        "p",
+        "on: { ask: (ctx, url) => ctx.request(url, { timeoutMs: 600000, retry: { attempts: 1 } }) }",
+    );
+    space.run("ask", json!(url));
+    eventually("the attempt", || (stages.load(SeqCst) > 0).then_some(()));
+    let leader = space.get("").is(200)["leader"].take();
+    let cluster = space.into_cluster();
+    cluster.names(Role::Store).iter().filter(|name| leader != **name).for_each(|name| cluster.pause(name));
+    eventually("its end", || (stages.load(SeqCst) > 1).then_some(()));
 }
 
 #[test]

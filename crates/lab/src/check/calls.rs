@@ -12,8 +12,8 @@ pub const SOURCE: &str = include_str!("caller.ts");
 /// The one limit of each space.
 pub const PER_SECOND: usize = 5;
 pub const AT_ONCE: usize = 3;
-/// An attempt leaves only once its start has committed, which a slow disk delays.
-const SLOWEST_COMMIT: Micros = 10_000_000;
+/// What the nodes' clocks leave open, and an attempt's way to its server.
+const LEEWAY: Micros = 500_000;
 /// So long after it wakes, a machine may still send what it had begun.
 const WAKING: Micros = 1_000_000;
 
@@ -137,8 +137,8 @@ impl Calls {
             visits.len() <= attempts as usize && plan.attempts.is_none_or(|most| attempts <= most);
         demand(is_within, Violation::TooManyAttempts)?;
         if let (Some(span), [first, .., last]) = (plan.for_ms, &visits[..]) {
-            let is_late = last.began > first.began + span * 1_000 + SLOWEST_COMMIT;
-            demand(!is_late || self.is_frozen(first.began, last.began), Violation::TooManyAttempts)?;
+            let is_late = last.began > first.began + span * 1_000 + LEEWAY;
+            demand(!is_late || self.is_frozen(last.began, last.began), Violation::TooManyAttempts)?;
         }
         let texts = texts_by_attempt(parts, verdict)?;
         let mut later = visits.iter();

@@ -23,7 +23,7 @@ use tidewell_model::version::{FIRST, SEVENTH, Version};
 use tidewell_model::wire::LaneId;
 use tidewell_model::{BootId, Leadership, Message, Millis, NodeId, ShardId, SpaceHash, mark};
 use tidewell_replica::{AppliedLog, Engine, Event, GroupStatus, Log, Reluctance, Replicas, Role, WriteError};
-use tidewell_store::{Action, AgeClock, Counters, HttpNews, HttpOrder, Stats};
+use tidewell_store::{Action, AgeClock, Counters, HttpAnswer, HttpNews, HttpOrder, HttpResult, Stats};
 
 use super::backups::{WithLog, concerns_log, notice_of};
 use super::change_logs::ChangeLogs;
@@ -671,13 +671,9 @@ impl<E: Engine> StoreHost<E> {
             match action {
                 Action::Send(to, message) => self.work.messages.push((to, message)),
                 Action::Read(job) => self.reads.push(job),
-                // Nothing would break it off. It has been counted, and the next leader takes it for lost.
-                Action::Http(order)
-                    if order.is_tethered() && !layer.is_some_and(|(it, _)| self.is_on(it.session)) =>
-                {
-                    mark!("an attempt's start commits after its session")
+                Action::Http(order) => {
+                    self.let_out(*order, layer.is_some_and(|(it, _)| self.is_on(it.session)))
                 }
-                Action::Http(order) => self.work.requests.push(*order),
                 Action::Keep(notes) => self.work.notes.push(notes),
                 Action::ReachEra(group, era) => _ = self.replicas.reach_era(group, era),
                 Action::ReportRollback(space, evidence) => {
@@ -686,6 +682,17 @@ impl<E: Engine> StoreHost<E> {
                     self.work.has_alarm = true;
                 }
             }
+        }
+    }
+
+    fn let_out(&mut self, order: HttpOrder, is_session_on: bool) {
+        match order {
+            // Nothing would break it off. It has been counted, and the next leader takes it for lost.
+            HttpOrder::Start(_) if !is_session_on => mark!("an attempt's start commits after its session"),
+            HttpOrder::Start(job) if job.is_late(self.millis()) => {
+                self.on_http(Box::new(HttpAnswer::new(job.ticket, HttpResult::Unsent).into()))
+            }
+            order => self.work.requests.push(order),
         }
     }
 
@@ -731,7 +738,7 @@ impl<E: Engine> StoreHost<E> {
         shard.ends_at = Some(now + LAST_PROPOSALS);
         self.vacated.insert(group, now + LONGEST_WAIT);
         self.succession.on_end(group);
-        self.work.requests.push(HttpOrder::StopTethered(shard.route.range));
+        self.work.requests.push(HttpOrder::StopAll(shard.route.range));
         tell_all(&mut self.news, || Item::End(shard.session));
     }
 

@@ -5,6 +5,9 @@ use std::io::{self, Read};
 use brotli_decompressor::Decompressor;
 use flate2::bufread::{DeflateDecoder, GzDecoder, ZlibDecoder};
 use tidewell_model::limits::PAYLOAD_BYTES;
+use tidewell_store::HttpBody;
+
+use super::responses::Framing;
 
 pub(super) const ACCEPTED: &str = "gzip,deflate,br";
 /// Bounds the work. No server has a reason for more than two.
@@ -26,15 +29,30 @@ const UNSUPPORTED: [&str; 13] = [
     "snappy",
 ];
 const GZIP_MAGIC: &[u8] = b"\x1f\x8b";
+pub(super) const FOLLOWS_ITS_END: &str = "more follows its end";
 
-pub(super) fn too_large() -> String {
-    format!("over the limit of {PAYLOAD_BYTES} bytes")
+pub(super) fn too_large() -> HttpBody {
+    HttpBody::Unusable(format!("over the limit of {PAYLOAD_BYTES} bytes"))
 }
 
-/// `codings` are in lower case, in the order in which they were applied. An error is to follow "a body".
-pub(super) fn undo(codings: &[String], mut bytes: Vec<u8>, has_secrets: bool) -> Result<Vec<u8>, String> {
+/// A body that is not framed ends with its connection, so one that is incomplete has broken off.
+pub(super) fn fault_of(error: io::Error, is_framed: bool) -> HttpBody {
+    match error.kind() {
+        io::ErrorKind::UnexpectedEof if !is_framed => {
+            HttpBody::CutOff("the connection closed within a compressed answer".into())
+        }
+        _ => HttpBody::Unusable(format!("that cannot be decompressed: {error}")),
+    }
+}
+
+/// `codings` are in lower case, in the order in which they were applied.
+pub(super) fn undo(
+    Framing { codings, is_framed }: &Framing,
+    mut bytes: Vec<u8>,
+    has_secrets: bool,
+) -> Result<Vec<u8>, HttpBody> {
     if codings.len() > MOST_CODINGS {
-        return Err(format!("in more than {MOST_CODINGS} encodings"));
+        return Err(HttpBody::Unusable(format!("in more than {MOST_CODINGS} encodings")));
     }
     let mut was_gzip = false;
     for coding in codings.iter().rev() {
@@ -49,14 +67,18 @@ pub(super) fn undo(codings: &[String], mut bytes: Vec<u8>, has_secrets: bool) ->
             "deflate" if has_zlib_header(rest) => up_to_the_limit(ZlibDecoder::new(&mut rest)),
             "deflate" => up_to_the_limit(DeflateDecoder::new(&mut rest)),
             // With a larger buffer it would take bytes beyond its end.
-            "br" => up_to_the_limit(Decompressor::new(&mut rest, 1)),
+            "br" => up_to_the_limit(Decompressor::new(&mut rest, 1)).map_err(|error| match rest {
+                // Its errors are all of one kind.
+                [] => io::ErrorKind::UnexpectedEof.into(),
+                _ => error,
+            }),
             coding if changes_nothing(coding) => continue,
             // A secret cannot be found among bytes that may be packed.
             coding
                 if UNSUPPORTED.contains(&coding.trim_start_matches("x-"))
                     || has_secrets && str::from_utf8(rest).is_err() =>
             {
-                return Err(format!("in the unsupported encoding {coding}"));
+                return Err(HttpBody::Unusable(format!("in the unsupported encoding {coding}")));
             }
             // Servers also put nonsense there.
             _ => continue,
@@ -65,8 +87,8 @@ pub(super) fn undo(codings: &[String], mut bytes: Vec<u8>, has_secrets: bool) ->
             Ok(unpacked) if unpacked.len() > PAYLOAD_BYTES => return Err(too_large()),
             Ok(unpacked) if unpacked.is_empty() && is_padding(rest) => return Ok(unpacked),
             Ok(unpacked) if is_padding(rest) => unpacked,
-            Ok(_) => return Err("that cannot be decompressed: more follows its end".into()),
-            Err(error) => return Err(format!("that cannot be decompressed: {error}")),
+            Ok(_) => return Err(fault_of(io::Error::other(FOLLOWS_ITS_END), *is_framed)),
+            Err(error) => return Err(fault_of(error, *is_framed)),
         };
     }
     if bytes.len() > PAYLOAD_BYTES { Err(too_large()) } else { Ok(bytes) }
@@ -96,7 +118,7 @@ fn gzip_members(rest: &mut &[u8]) -> io::Result<Vec<u8>> {
     }
 }
 
-fn is_padding(bytes: &[u8]) -> bool {
+pub(super) fn is_padding(bytes: &[u8]) -> bool {
     bytes.iter().all(|byte| *byte == 0 || byte.is_ascii_whitespace())
 }
 
@@ -119,8 +141,12 @@ mod tests {
 
     const TEXT: &[u8] = b"tide";
 
-    fn undone(codings: &str, parts: &[&[u8]]) -> Result<Vec<u8>, String> {
-        undo(&codings.split(',').map(String::from).collect::<Vec<_>>(), parts.concat(), false)
+    fn framing(codings: &str, is_framed: bool) -> Framing {
+        Framing { codings: codings.split(',').map(String::from).collect(), is_framed }
+    }
+
+    fn undone(codings: &str, parts: &[&[u8]]) -> Result<Vec<u8>, HttpBody> {
+        undo(&framing(codings, true), parts.concat(), false)
     }
 
     fn gzip(bytes: &[u8]) -> Vec<u8> {
@@ -135,7 +161,9 @@ mod tests {
             assert_eq!(undone(coding, &[&body, b"\r\n\0"]).unwrap(), TEXT, "{coding}");
             assert!(undone(coding, &[&body, b"\nmore"]).is_err(), "{coding}");
             assert!(undone(coding, &[&body, b"x"]).is_err(), "{coding}");
-            assert!(undone(coding, &[&body[..body.len() - 1]]).is_err(), "{coding}");
+            let cut =
+                [true, false].map(|it| undo(&framing(coding, it), body[..body.len() - 1].into(), false));
+            assert!(matches!(cut, [Err(HttpBody::Unusable(_)), Err(HttpBody::CutOff(_))]), "{coding}");
             assert!(undone(coding, &[]).is_err(), "{coding}");
         }
         assert_eq!(undone("gzip", &[&gzip(b"ti"), &gzip(b"de"), b"\n"]).unwrap(), TEXT);
@@ -150,8 +178,8 @@ mod tests {
 
     #[test]
     fn an_unknown_coding_passes_beside_secrets_only_with_text() {
-        assert!(undo(&["x-deflate".into()], gzip(TEXT), true).is_err());
-        assert_eq!(undo(&["plain".into()], TEXT.into(), true).unwrap(), TEXT);
+        assert!(undo(&framing("x-deflate", true), gzip(TEXT), true).is_err());
+        assert_eq!(undo(&framing("plain", true), TEXT.into(), true).unwrap(), TEXT);
     }
 
     #[test]

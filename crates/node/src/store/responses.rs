@@ -43,13 +43,14 @@ const TEXT_FORMATS: [&str; 14] = [
 pub(super) struct Received {
     status: u16,
     headers: HeaderMap,
-    /// Those to undo, in the order in which they were applied.
-    codings: Vec<String>,
+    framing: Framing,
     bytes: Result<Vec<u8>, HttpBody>,
     has_secrets: bool,
 }
 
+#[derive(Default)]
 pub(super) struct Framing {
+    /// Those to undo, in the order in which they were applied.
     pub codings: Vec<String>,
     /// A body that is not framed by a length or by chunks ends with its connection.
     pub is_framed: bool,
@@ -83,7 +84,7 @@ impl Received {
             return Self {
                 status,
                 headers,
-                codings: Vec::new(),
+                framing: Framing::default(),
                 bytes: bytes.map(|_| Vec::new()),
                 has_secrets,
             };
@@ -93,13 +94,13 @@ impl Received {
         if may_be_empty && bytes.as_ref().is_ok_and(Vec::is_empty) {
             codings.clear();
         }
-        Self { status, headers, codings, bytes, has_secrets }
+        Self { status, headers, framing: Framing { codings, is_framed }, bytes, has_secrets }
     }
 
     /// For one whose body has gone to its shard in parts, and has ended so.
     pub fn relayed(response: &mut Response<Incoming>, end: HttpBody) -> Self {
         let (status, headers) = (response.status().as_u16(), std::mem::take(response.headers_mut()));
-        Self { status, headers, codings: Vec::new(), bytes: Err(end), has_secrets: false }
+        Self { status, headers, framing: Framing::default(), bytes: Err(end), has_secrets: false }
     }
 
     /// For one that has lost its place. It keeps only what says when to try again, as copies, which hold no buffer.
@@ -111,7 +112,7 @@ impl Received {
         Self {
             status: response.status().as_u16(),
             headers: headers.collect(),
-            codings: Vec::new(),
+            framing: Framing::default(),
             bytes: Err(HttpBody::CutOff(cause)),
             has_secrets: false,
         }
@@ -122,7 +123,7 @@ impl Received {
     }
 
     pub fn is_coded(&self) -> bool {
-        !self.codings.is_empty()
+        !self.framing.codings.is_empty()
     }
 
     pub fn is_small(&self) -> bool {
@@ -133,11 +134,9 @@ impl Received {
 
     /// If it is coded, a server can make this take seconds.
     pub fn decode(self) -> HttpResult {
-        let Self { status, mut headers, codings, bytes, has_secrets } = self;
+        let Self { status, mut headers, framing, bytes, has_secrets } = self;
         let charset = charset(&headers);
-        let body = match bytes
-            .and_then(|bytes| codings::undo(&codings, bytes, has_secrets).map_err(HttpBody::Unusable))
-        {
+        let body = match bytes.and_then(|bytes| codings::undo(&framing, bytes, has_secrets)) {
             Ok(bytes) => {
                 body_of(bytes, charset, media_types(&headers).next().is_some_and(|it| is_binary(&it)))
             }
@@ -169,7 +168,7 @@ async fn bytes(body: &mut Incoming, is_framed: bool) -> Result<Vec<u8>, HttpBody
     let mut bytes = Vec::new();
     while let Some(chunk) = next_chunk(body, is_framed).await.map_err(HttpBody::CutOff)? {
         if bytes.len() + chunk.len() > CODED_BYTES {
-            return Err(HttpBody::Unusable(codings::too_large()));
+            return Err(codings::too_large());
         }
         bytes.extend_from_slice(&chunk);
     }
@@ -201,9 +200,12 @@ fn media_types(headers: &HeaderMap) -> impl Iterator<Item = Mime> {
 }
 
 pub(super) fn charset(headers: &HeaderMap) -> &'static Encoding {
-    media_types(headers)
-        .find_map(|it| Encoding::for_label_no_replacement(it.get_parameter("charset")?.as_bytes()))
-        .unwrap_or(UTF_8)
+    let of = |it: Mime| match it.matches("text", "event-stream") {
+        // By its standard, whatever its server names.
+        true => Some(UTF_8),
+        false => Encoding::for_label_no_replacement(it.get_parameter("charset")?.as_bytes()),
+    };
+    media_types(headers).find_map(of).unwrap_or(UTF_8)
 }
 
 fn is_binary(Mime { type_, subtype, .. }: &Mime) -> bool {

@@ -37,12 +37,9 @@ fn attempts(stall: Millis) -> Vec<Millis> {
 
 /// The write that counts an attempt waits for the disk here, as it would for a majority during an election.
 #[test]
-#[should_panic(expected = "known issue: an attempt leaves after its time")]
-fn known_issue_an_attempt_whose_commit_is_slow_leaves_after_its_for_ms() {
-    let [usual, stalled] = [0, 2_000].map(attempts);
+fn an_attempt_whose_commit_is_slow_does_not_leave_after_its_for_ms() {
+    let [usual, slow, stalled] = [0, 500, 2_000].map(attempts);
     assert!(usual.len() == 3 && usual[2] <= 1_000, "{usual:?}");
-    assert!(
-        stalled.iter().all(|&it| it <= 1_000),
-        "known issue: an attempt leaves after its time: {stalled:?}"
-    );
+    assert!(slow.len() > 1 && slow.iter().all(|&it| it <= 1_000), "{slow:?}");
+    assert_eq!(stalled, [0]);
 }

@@ -44,8 +44,10 @@ use crate::rules::direct::clearing::Step;
 use crate::rules::direct::merges::Lags;
 use crate::rules::direct::put_back::Progress;
 use crate::rules::direct::triggers::Firings;
-use crate::rules::effects::http::{DueRequests, Started};
+use crate::rules::effects::due_requests::DueRequests;
+use crate::rules::effects::http::Started;
 use crate::rules::effects::outbox::Trim;
+use crate::rules::effects::responses::Ending;
 use crate::rules::effects::secrets::Reencryption;
 use crate::rules::effects::streams::{PartFate, Sink};
 use crate::rules::events::hooks::Genuine;
@@ -288,12 +290,16 @@ entry_points! {
     }
     Requests {
         pub fn find_due_requests(
-            known: &BTreeSet<RequestKey>, cursor: RequestKey, budget: usize
+            cursor: RequestKey, is_in_hand: &dyn Fn(RequestKey) -> bool
         ) -> Result<DueRequests>;
+        pub fn find_requests_left_behind(
+            rows: std::ops::Range<RequestKey>, is_in_hand: &dyn Fn(RequestKey) -> bool
+        ) -> Result<(Vec<crate::Due>, RequestKey)>;
+        pub fn raise_request_floor(floor: RequestKey);
         pub fn start_requests(
             host: Host, keys: &[RequestKey], led_for: Millis, interrupted: &BTreeSet<RequestKey>
         ) -> Result<Vec<Started>>;
-        pub fn finish_request(answer: HttpAnswer) -> Result<bool>;
+        pub fn finish_request(answer: &HttpAnswer, sink: Option<&Sink>) -> Result<Ending>;
         pub fn take_part(sink: &mut Sink, text: &str) -> Result<PartFate>;
         pub(super) fn add_request(
             seq_and_leadership: (Seq, Leadership),

@@ -220,6 +220,7 @@ impl Shard {
     /// Panics unless what it keeps in memory agrees with `view`, which has its pending writes.
     pub fn check_invariants(&self, view: &dyn View) {
         self.spaces.check_invariants(view);
+        self.outbound.check_invariants();
         self.check_deadlines();
     }
 

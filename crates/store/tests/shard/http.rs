@@ -338,6 +338,23 @@ fn a_wrong_clock_does_not_end_the_wait_that_a_server_has_asked_for() {
     }
 }
 
+#[test]
+fn a_wait_that_begins_under_a_wrong_clock_lasts_as_long_as_the_server_has_asked() {
+    for (earlier, later) in [(0, 20_000), (0, 600_000), (600_000, 0)] {
+        let world = &mut requesting(1);
+        world.now.wall = world.now.wall + earlier - later;
+        (world.now.doubt.earlier, world.now.doubt.later) = (earlier, later);
+        answer_with(world, 503, &[("retry-after", "30")], HttpBody::Text(String::new()));
+        world.pass(1_000);
+        (world.now.wall, world.now.doubt) = (world.now.wall + later - earlier, Default::default());
+        world.reopen();
+        world.pass(28_000);
+        assert_eq!(world.http, [], "{earlier} {later}");
+        world.pass(3_000);
+        assert_eq!(world.http.len(), 1, "{earlier} {later}");
+    }
+}
+
 /// Without a reply.
 fn request_to(url: MaybeSecret) -> Effect {
     let request = crate::expect!(Effect::Request, request_without_reply());

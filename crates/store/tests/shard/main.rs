@@ -37,6 +37,7 @@ mod programs;
 mod random;
 mod rations;
 mod refusals;
+mod request_queues;
 mod rollbacks;
 mod room;
 mod schedules;

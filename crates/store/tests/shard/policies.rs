@@ -1,6 +1,7 @@
 //! Requests' retries, keys, limits and streamed answers.
 
 use serde_json::Value;
+use tidewell_model::EventErrorCode;
 use tidewell_model::outbox::{Effect, HttpRequest, Limit, Policy, Rate, Retry};
 use tidewell_model::request::{Request, Response};
 use tidewell_model::storage::Table;
@@ -21,7 +22,7 @@ fn retry(attempts: Option<u32>, span: Option<u64>) -> Effect {
     with(Policy { retry: Some(Retry { attempts, span }), ..Policy::default() })
 }
 
-fn limit(per_second: Option<f64>, at_once: Option<u32>) -> Policy {
+pub fn limit(per_second: Option<f64>, at_once: Option<u32>) -> Policy {
     let limit = Limit { name: "crm".into(), rate: per_second.map(Rate::per_second), at_once };
     Policy { limit: Some(limit), ..Policy::default() }
 }
@@ -39,7 +40,7 @@ fn cancel(key: &str) -> Effect {
 }
 
 /// Its leader has led for long enough to use any limit.
-fn making(effects: Vec<Effect>) -> World {
+pub fn making(effects: Vec<Effect>) -> World {
     let mut world = World::new(Mode::Warm);
     world.drive(|shard, context| shard.raise_version(context, SIXTH));
     world.install("a");
@@ -50,11 +51,11 @@ fn making(effects: Vec<Effect>) -> World {
     world
 }
 
-fn tell(world: &mut World, news: impl Into<HttpNews>) {
+pub fn tell(world: &mut World, news: impl Into<HttpNews>) {
     world.drive(|shard, context| shard.on_http(context, news));
 }
 
-fn told(world: &mut World) -> Vec<Value> {
+pub fn told(world: &mut World) -> Vec<Value> {
     world.pending("a").iter().map(|event| serde_json::from_str(&event.payload.to_string()).unwrap()).collect()
 }
 
@@ -80,7 +81,7 @@ fn serve(world: &mut World, span: u64, status: u16) -> Vec<u64> {
 }
 
 #[track_caller]
-fn assert_nothing_is_left(world: &mut World) {
+pub fn assert_nothing_is_left(world: &mut World) {
     assert_eq!(world.status("a").pending_effects, 0);
     ['h', 'a', 'k', 'w']
         .into_iter()
@@ -124,8 +125,9 @@ fn no_attempt_begins_after_its_time_which_also_runs_during_an_outage() {
 
 #[test]
 fn a_wait_that_the_server_asks_for_is_heeded_or_ends_the_request() {
-    for (span, is_repeated) in [(10_000, false), (3 * 3_600_000, true)] {
-        let world = &mut making(vec![retry(None, Some(span))]);
+    let [short, long] = [10_000, 3 * 3_600_000].map(|span| retry(None, Some(span)));
+    for (effect, is_repeated) in [(short, false), (long, true), (retry(Some(5), None), true)] {
+        let world = &mut making(vec![effect]);
         let (headers, body) = (vec![("retry-after".into(), "7200".into())], HttpBody::Text(String::new()));
         let ticket = world.http.remove(0).ticket;
         tell(world, HttpAnswer::new(ticket, HttpResult::Response { status: 429, headers, body }));
@@ -341,10 +343,48 @@ fn a_part_waits_until_the_one_before_has_been_handled() {
     world.pass(1_000);
     assert!(may_go_on(world, &job));
     end_stream(world, job);
-    let [second, reply] = told(world).try_into().unwrap();
+    world.pass(1_000);
+    let [second] = told(world).try_into().unwrap();
     assert_eq!(second["text"], "two");
+    world.handle_next("a", Ok(json("1")), Vec::new());
+    world.pass(1_000);
+    let [reply] = told(world).try_into().unwrap();
     assert_eq!(reply, serde_json::json!({ "context": 7, "status": 200, "attempts": 1, "headers": {} }));
     assert_nothing_is_left(world);
+}
+
+#[test]
+fn a_part_that_fails_ends_its_request_whether_another_follows_or_not() {
+    for (code, shown) in [(EventErrorCode::Paused, "paused"), (EventErrorCode::HandlerThrew, "handler_threw")]
+    {
+        for is_last in [false, true] {
+            let world = &mut making(vec![streamed()]);
+            let job = world.http.remove(0);
+            assert!(part(world, &job, "NOT "));
+            match is_last {
+                true => end_stream(world, job),
+                false => assert!(!part(world, &job, "pay")),
+            }
+            world.handle_next("a", failed(code), Vec::new());
+            world.pass(100);
+            assert_eq!(errors(world), [format!("{shown} 1 true")]);
+            assert_nothing_is_left(world);
+        }
+    }
+}
+
+#[test]
+fn an_attempt_that_its_deadline_leaves_unsent_does_not_count() {
+    let world = &mut making(vec![retry(None, Some(1_000))]);
+    assert_eq!(world.http[0].deadline, None);
+    let first_at = world.now.mono;
+    serve(world, 10, 500);
+    world.pass(2_000);
+    let second = world.http.remove(0);
+    assert_eq!(second.deadline, Some(first_at + 1_000));
+    tell(world, HttpAnswer::new(second.ticket, HttpResult::Unsent));
+    assert_eq!((serve(world, 100, 200), errors(world)), (vec![], vec!["undeliverable 1 true".into()]));
+    assert!(world.failures("a")[0].error.message.ends_with("the server answered 500"));
 }
 
 #[test]

@@ -125,7 +125,7 @@ fn a_wave_that_fires_a_trigger_commits_once_the_time_is_known() {
 }
 
 #[test]
-fn a_request_whose_answer_was_refused_is_repeated_only_once_the_time_is_known() {
+fn an_answer_is_stored_only_once_the_time_is_known_and_its_request_is_not_repeated() {
     let world = &mut requesting(1);
     world.emit("a", timeouts());
     lose_the_time(world, HOUR);
@@ -135,7 +135,5 @@ fn a_request_whose_answer_was_refused_is_repeated_only_once_the_time_is_known() 
     assert!(world.http.is_empty() && world.pending("a").is_empty());
     find_the_time(world, HOUR);
     world.pass(2_000);
-    let job = world.http.remove(0);
-    answer(world, job, 200);
-    assert_eq!(world.pending("a").len(), 1);
+    assert_eq!((world.pending("a").len(), world.http.len()), (1, 0));
 }

@@ -59,9 +59,9 @@ impl Attempts {
                     .for_each(|it| it.goes_on_at = Some(now + it.course.pause()));
             }
             HttpOrder::Stop(id) => self.under_way.remove_entry(&id).into_iter().collect(),
-            HttpOrder::StopTethered(range) => (self.under_way)
-                .extract_if(.., |id, it| it.ticket.is_tethered() && range.contains(id.space.space_hash()))
-                .collect(),
+            HttpOrder::StopAll(range) => {
+                self.under_way.extract_if(.., |id, _| range.contains(id.space.space_hash())).collect()
+            }
         };
         let broken_off = |(_, it): (_, Attempt)| {
             HttpAnswer::new(it.ticket, HttpResult::Failed("it was broken off".into()))

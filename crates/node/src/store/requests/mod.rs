@@ -4,6 +4,7 @@
 
 mod connections;
 mod digestion;
+mod gunzip;
 mod idle;
 mod inflow;
 mod patience;
@@ -112,7 +113,7 @@ impl Requester {
             HttpOrder::Start(job) => self.start(*job, inbox, traces.clone()),
             HttpOrder::GoOn(attempt) => self.under_way.go_on(&attempt),
             HttpOrder::Stop(attempt) => self.under_way.stop(&attempt),
-            HttpOrder::StopTethered(range) => self.under_way.stop_tethered(range),
+            HttpOrder::StopAll(range) => self.under_way.stop_all(range),
         }
     }
 
@@ -218,6 +219,10 @@ impl Requester {
                 Some(connection) => (connection, false),
                 None => (self.dial(&route).await?, true),
             };
+            // It may have waited long for its place or its connection.
+            if job.is_late(self.now()) && !reins.has_left() {
+                return Err(HttpResult::Unsent);
+            }
             let mut patience = Patience::new(&connection.silence, job.timeout);
             let from = (&job.ticket, &connection.inflow);
             connection.inflow.begin_answer();

@@ -25,12 +25,12 @@ impl Patience {
     }
 
     /// Waits for something other than the server, which is not read meanwhile.
-    pub async fn stand_by(&mut self, other: impl Future<Output = ()>) -> Result<(), String> {
+    pub async fn stand_by<T>(&mut self, other: impl Future<Output = T>) -> Result<T, String> {
         let outcome = timeout_at(self.began + LONGEST_ATTEMPT, other).await;
         self.listens_since = Instant::now();
         outcome
             .ok()
-            .filter(|()| self.listens_since < self.began + LONGEST_ATTEMPT)
+            .filter(|_| self.listens_since < self.began + LONGEST_ATTEMPT)
             .ok_or_else(|| TOO_LONG.into())
     }
 

@@ -14,7 +14,6 @@ use crate::store::inbox::{Input, StoreInbox};
 pub struct Reins {
     id: AttemptId,
     is_limited: bool,
-    is_tethered: bool,
     inbox: Arc<StoreInbox>,
     has_left: AtomicBool,
     go_on: Notify,
@@ -54,10 +53,8 @@ pub struct UnderWay(Mutex<BTreeMap<AttemptId, Arc<Reins>>>);
 impl UnderWay {
     pub fn begin(&self, ticket: &HttpTicket, inbox: &Arc<StoreInbox>) -> Arc<Reins> {
         let (has_left, go_on, stop) = Default::default();
-        let (is_limited, is_tethered) = (ticket.is_limited, ticket.is_tethered());
-        let reins =
-            Reins { id: ticket.id(), is_limited, is_tethered, inbox: inbox.clone(), has_left, go_on, stop };
-        let reins = Arc::new(reins);
+        let (id, is_limited, inbox) = (ticket.id(), ticket.is_limited, inbox.clone());
+        let reins = Arc::new(Reins { id, is_limited, inbox, has_left, go_on, stop });
         self.0.lock().insert(ticket.id(), reins.clone());
         reins
     }
@@ -75,9 +72,10 @@ impl UnderWay {
         self.0.lock().get(id).inspect(|reins| reins.stop.notify_one());
     }
 
-    pub fn stop_tethered(&self, range: HashRange) {
+    pub fn stop_all(&self, range: HashRange) {
         let all = self.0.lock();
-        let tethered = all.values().filter(|it| it.is_tethered && range.contains(it.id.space.space_hash()));
-        tethered.for_each(|reins| reins.stop.notify_one());
+        all.values()
+            .filter(|it| range.contains(it.id.space.space_hash()))
+            .for_each(|it| it.stop.notify_one());
     }
 }

@@ -1,11 +1,9 @@
 //! Passes a streamed answer on to its shard in parts. It is read no faster than they are taken.
 
-use std::io::Write;
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use encoding_rs::{Decoder, DecoderResult};
-use flate2::write::MultiGzDecoder;
 use http::Response;
 use hyper::body::Incoming;
 use tidewell_model::limits::PAYLOAD_BYTES;
@@ -13,6 +11,8 @@ use tidewell_store::{HttpBody, HttpTicket, PartRedactor};
 use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, timeout_at};
 
+use super::digestion::Digestion;
+use super::gunzip::Gunzip;
 use super::reins::Reins;
 use super::{Patience, Requester};
 use crate::store::codings;
@@ -31,39 +31,44 @@ const QUICKLY_REDACTED_BYTES: usize = 8 << 10;
 struct Reader<'a> {
     body: &'a mut Incoming,
     is_framed: bool,
-    is_empty: bool,
     unread: Bytes,
-    gzip: Option<MultiGzDecoder<Vec<u8>>>,
+    gzip: Option<Gunzip>,
     decoder: Decoder,
+    ticket: &'a HttpTicket,
+    digestion: &'a Digestion,
 }
 
 impl Reader<'_> {
-    /// Adds to the text, or gives how the body has ended. It loses nothing if it is dropped while it waits.
-    async fn read(&mut self, text: &mut String, patience: &Patience) -> Result<(), HttpBody> {
-        let corrupt = |error| HttpBody::Unusable(format!("that cannot be decompressed: {error}"));
-        if self.unread.is_empty() {
+    /// Waits for bytes, or gives how the body has ended. It loses nothing if it is dropped while it waits.
+    async fn fill(&mut self, text: &mut String, patience: &Patience) -> Result<(), HttpBody> {
+        while self.unread.is_empty() {
             let chunk = patience.wait_for(responses::next_chunk(self.body, self.is_framed)).await;
-            let Some(chunk) = chunk.flatten().map_err(HttpBody::CutOff)? else {
-                self.gzip
-                    .as_mut()
-                    .filter(|_| !self.is_empty)
-                    .map_or(Ok(()), MultiGzDecoder::try_finish)
-                    .map_err(corrupt)?;
-                decode(&mut self.decoder, &[], text, true)?;
-                return Err(HttpBody::Streamed);
-            };
-            self.is_empty &= chunk.is_empty();
-            self.unread = chunk;
+            self.unread = chunk.flatten().map_err(HttpBody::CutOff)?.ok_or_else(|| self.end(text))?;
         }
-        let Some(gzip) = &mut self.gzip else {
-            return decode(&mut self.decoder, &std::mem::take(&mut self.unread), text, false);
-        };
-        // One call unpacks some tens of KiB at most.
-        self.unread.advance(gzip.write(&self.unread).map_err(corrupt)?);
-        gzip.flush().map_err(corrupt)?;
-        decode(&mut self.decoder, &std::mem::take(gzip.get_mut()), text, false)?;
-        tokio::task::consume_budget().await;
         Ok(())
+    }
+
+    fn end(&mut self, text: &mut String) -> HttpBody {
+        if let Some(Err(error)) = self.gzip.take().map(Gunzip::finish) {
+            return codings::fault_of(error, self.is_framed);
+        }
+        match decode(&mut self.decoder, &[], text, true) {
+            Ok(()) => HttpBody::Streamed,
+            Err(fault) if self.is_framed => fault,
+            Err(_) => HttpBody::CutOff("the connection closed within a character".into()),
+        }
+    }
+
+    /// Adds some of the bytes that have come to the text.
+    async fn take(&mut self, text: &mut String, patience: &mut Patience) -> Result<(), HttpBody> {
+        let mut bytes = std::mem::take(&mut self.unread);
+        let Some(mut gzip) = self.gzip.take() else { return decode(&mut self.decoder, &bytes, text, false) };
+        let step = move || (gzip.step(&mut bytes), Some(gzip), bytes);
+        let step = self.digestion.run(&self.ticket.space, self.ticket.host, false, step);
+        let unpacked;
+        (unpacked, self.gzip, self.unread) = patience.stand_by(step).await.map_err(HttpBody::CutOff)?;
+        let unpacked = unpacked.map_err(|error| codings::fault_of(error, self.is_framed))?;
+        decode(&mut self.decoder, &unpacked, text, false)
     }
 }
 
@@ -93,17 +98,18 @@ impl Requester {
     ) -> HttpBody {
         let Framing { codings, is_framed } = Framing::of(response);
         let gzip = match codings::is_gzip(&codings) {
-            Ok(is_gzip) => is_gzip.then(|| MultiGzDecoder::new(Vec::new())),
+            Ok(is_gzip) => is_gzip.then(Gunzip::default),
             Err(fault) => return HttpBody::Unusable(fault),
         };
         let decoder = responses::charset(response.headers()).new_decoder();
         let mut reader = Reader {
             body: response.body_mut(),
             is_framed,
-            is_empty: true,
             unread: Bytes::new(),
             gzip,
             decoder,
+            ticket,
+            digestion: &self.digestion,
         };
         let (mut redactor, mut shown, mut due, mut permit) = (None, String::new(), Instant::now(), None);
         loop {
@@ -140,7 +146,7 @@ impl Requester {
         has: usize,
         due: Instant,
         permit: &mut Option<SemaphorePermit<'a>>,
-        patience: &Patience,
+        patience: &mut Patience,
     ) -> (String, Option<HttpBody>) {
         let (mut text, mut deadline) = (String::new(), None);
         loop {
@@ -151,18 +157,20 @@ impl Requester {
             if bytes >= if permit.is_some() { PAYLOAD_BYTES } else { SMALL_PART_BYTES } {
                 return (text, None);
             }
-            let read = reader.read(&mut text, patience);
-            let read = match bytes {
-                0 => read.await,
-                _ => match timeout_at(*deadline.get_or_insert(due.max(Instant::now() + LAST_CALL)), read)
-                    .await
-                {
-                    Ok(read) => read,
-                    Err(_) => return (text, None),
-                },
+            let filled = reader.fill(&mut text, patience);
+            let filled = match bytes {
+                0 => Ok(filled.await),
+                _ => timeout_at(*deadline.get_or_insert(due.max(Instant::now() + LAST_CALL)), filled).await,
             };
-            if let Err(end) = read {
-                return (text, Some(end));
+            let read = match filled {
+                Ok(Ok(())) => reader.take(&mut text, patience).await,
+                Ok(end) => end,
+                Err(_) => return (text, None),
+            };
+            // Bytes that give no text may never stop coming.
+            let is_overdue = has + text.len() == bytes && deadline.is_some_and(|at| at <= Instant::now());
+            if read.is_err() || is_overdue {
+                return (text, read.err());
             }
         }
     }

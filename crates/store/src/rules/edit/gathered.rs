@@ -81,7 +81,7 @@ pub struct OfRequests {
     /// One that it has put off for long, which need not wait if its host answers another.
     pub dozing: Option<RequestKey>,
     /// Those that it has cancelled.
-    pub withdrawn: Vec<crate::Due>,
+    pub withdrawn: Vec<RequestKey>,
 }
 
 /// What its checks for room have found.

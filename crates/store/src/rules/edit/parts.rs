@@ -170,7 +170,7 @@ parts! {
         gathered cannot_wait_mut: bool = quota.cannot_wait;
         gathered dozing_request_mut: Option<RequestKey> = requests.dozing;
         gathered first_request_mut: Option<RequestKey> = requests.first;
-        gathered withdrawn_requests_mut: Vec<crate::Due> = requests.withdrawn;
+        gathered withdrawn_requests_mut: Vec<RequestKey> = requests.withdrawn;
     }
     Secrets {
         calls keys, quota;

@@ -13,11 +13,13 @@ use crate::rules::Edit;
 
 const FIRST_BACKOFF: Millis = 250;
 const MAX_DOUBLINGS: u32 = 8;
-pub(super) const LONGEST_BACKOFF: Millis = FIRST_BACKOFF << MAX_DOUBLINGS;
+const LONGEST_BACKOFF: Millis = FIRST_BACKOFF << MAX_DOUBLINGS;
 /// A wait is longer than this only as a part of the time for which its request has been failing.
 pub const SHORT_BACKOFF: Millis = 8_000;
 const AGE_PER_BACKOFF: Millis = 8;
 const GIVE_UP_AFTER: Millis = 60 * 60 * 1_000;
+/// With `attempts`. It is the longest `forMs`.
+const LONGEST_ASKED_WAIT: Millis = 7 * 24 * GIVE_UP_AFTER;
 
 impl Edit<'_, part::Requests> {
     /// The worst is assumed of one that was stored before version 6, or whose record is lost.
@@ -52,7 +54,8 @@ impl Edit<'_, part::Requests> {
             may_have_arrived: before.may_have_arrived.saturating_add(1),
             is_open: true,
             first_at: if before.begun == 0 { self.setting.now.latest() } else { before.first_at },
-            last_fault: String::new(),
+            // It is the last again if this attempt is never sent.
+            last_fault: last_fault(&before).into(),
         };
         self.record_attempts(seq, pending, &attempts);
         attempts.begun
@@ -61,10 +64,7 @@ impl Edit<'_, part::Requests> {
     /// Why its `retry` allows no further attempt, if it does not.
     pub(super) fn end_of_retries(&self, pending: &PendingRequest, attempts: &Attempts) -> Option<String> {
         let retry = pending.request.policy().retry.filter(|_| attempts.begun > 0)?;
-        let fault = match attempts.is_open {
-            true => "the space's leader changed before the last one was answered",
-            false => &attempts.last_fault,
-        };
+        let fault = last_fault(attempts);
         if retry.attempts.is_some_and(|most| attempts.begun >= most) {
             return Some(format!(
                 "no attempt succeeded, of the {} that `retry` allows: {fault}",
@@ -72,6 +72,12 @@ impl Edit<'_, part::Requests> {
             ));
         }
         (self.time_left(retry, attempts)? == 0).then(|| out_of_time(retry, fault))
+    }
+
+    /// By the monotonic clock. A request's first attempt has none.
+    pub(super) fn deadline_of_attempt(&self, pending: &PendingRequest, before: &Attempts) -> Option<Millis> {
+        let retry = pending.request.policy().retry.filter(|_| before.begun > 0)?;
+        Some(self.setting.now.mono + self.time_left(retry, before)?)
     }
 
     fn time_left(&self, retry: Retry, attempts: &Attempts) -> Option<Millis> {
@@ -96,7 +102,8 @@ impl Edit<'_, part::Requests> {
             Ok(wait) => pending.wait = wait,
             Err(cause) => return self.give_up_request(key, pending, cause),
         }
-        let due = now.wall + pending.wait;
+        // The wait that a server has asked for must not end early, if this clock proves slow.
+        let due = pending.wait + if asked > 0 && now.doubt.is_disputed() { now.latest() } else { now.wall };
         *self.gathered.dozing_request_mut() =
             (may_wake && pending.wait > SHORT_BACKOFF).then_some((due, key.1));
         pending.tries += 1;
@@ -125,11 +132,13 @@ impl Edit<'_, part::Requests> {
                 false => Err(out_of_time(retry, fault)),
             };
         }
+        if retry.is_some() && asked <= LONGEST_ASKED_WAIT {
+            return Ok(asked.max(usual));
+        }
         if asked > GIVE_UP_AFTER {
-            return Err(format!("{}, which is over an hour", with_wait()));
+            return Err(format!("{}, which is over {}", with_wait(), retry.map_or("an hour", |_| "a week")));
         }
         match (pending.since + GIVE_UP_AFTER).saturating_sub(now.floor()) {
-            _ if retry.is_some() => Ok(asked.max(usual)),
             // The count of tries keeps a jump of the wall clock from ending them early.
             0 if pending.tries > MAX_DOUBLINGS => {
                 Err(format!("no attempt succeeded within an hour: {fault}"))
@@ -146,6 +155,18 @@ impl Edit<'_, part::Requests> {
         self.schedule_request((due, key.1), &moved);
         self.move_key(key, Some((due, key.1)), pending)
     }
+}
+
+fn last_fault(attempts: &Attempts) -> &str {
+    match attempts.is_open {
+        true => "the space's leader changed before the last one was answered",
+        false => &attempts.last_fault,
+    }
+}
+
+/// No right clock finds more left of its wait.
+pub(super) fn longest_wait(pending: Option<&PendingRequest>) -> Millis {
+    pending.map_or(0, |pending| pending.wait).max(LONGEST_BACKOFF)
 }
 
 fn out_of_time(retry: Retry, fault: &str) -> String {

@@ -16,32 +16,18 @@ use tidewell_model::trace::Fact;
 use tidewell_model::version::SIXTH;
 use tidewell_model::{Cause, ErrorCode, EventError, EventErrorCode, Leadership, Millis, Name, Seq, limits};
 
-use super::attempts::{LONGEST_BACKOFF, SHORT_BACKOFF, backoff, was_asked_to_wait};
+use super::attempts::{SHORT_BACKOFF, backoff, longest_wait, was_asked_to_wait};
 use super::streams::Sink;
 use crate::format::rows::{ATTEMPTS, Attempts, PendingRequest, REQUESTS, RequestKey};
-use crate::format::{Span, pair_in};
 use crate::part;
 use crate::problem::{Problem, Result};
 use crate::rules::{Edit, Growth};
-use crate::{Due, Host, HttpJob, HttpTicket};
+use crate::{Host, HttpJob, HttpTicket};
 
 const PUT_OFF_BY: Millis = 10_000;
-/// Bounds a look for due requests behind those whose wait may not be over.
-const MOST_PASSED_IN_A_DOUBT: usize = 256;
 /// Receivers refuse a signature for good if its time is five minutes off.
 const SIGNED_WITHIN: Millis = 120_000;
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
-
-/// A request takes one from a budget, and another for each of this many bytes.
-const BYTES_PER_STEP: usize = 4_096;
-
-/// Requests that have fallen due, and where and how soon to look for more.
-#[derive(Default)]
-pub struct DueRequests {
-    pub requests: Vec<Due>,
-    pub cursor: RequestKey,
-    pub next_in: Option<Millis>,
-}
 
 type Permitted<T> = std::result::Result<T, EventError>;
 
@@ -50,6 +36,10 @@ pub enum Started {
     Attempt(Box<HttpJob>, Option<Box<Sink>>),
     /// Its secret URL now names this host.
     Moved(Host),
+    /// It cannot start yet, and is as it was.
+    Waits,
+    /// It is as it was, and a clock has wrongly shown it due.
+    Early,
     /// It has ended, or been put off.
     Not,
 }
@@ -125,61 +115,7 @@ impl Edit<'_, part::Requests> {
         pending.map_or(Ok(()), |pending| self.move_key(key, None, pending))
     }
 
-    /// Finds the requests that are due and not `known`, as far as `budget` goes. All before `cursor` are known.
-    pub fn find_due_requests(
-        &mut self,
-        known: &BTreeSet<RequestKey>,
-        cursor: RequestKey,
-        mut budget: usize,
-    ) -> Result<DueRequests> {
-        let mut due = DueRequests {
-            cursor: cursor.max((self.header.cold.http.request_floor, 0)),
-            ..DueRequests::default()
-        };
-        if self.header.cold.http.requests == 0 {
-            return Ok(due);
-        }
-        let (mut found, mut first, mut in_doubt, now) = (Vec::new(), None, Vec::new(), self.setting.now);
-        self.stored.scan(&REQUESTS, &Span::all().from(&due.cursor), |key, row| {
-            let Some(key) = pair_in(key) else { return Ok(true) };
-            first.get_or_insert(key);
-            due.cursor = key;
-            if known.contains(&key) {
-                return Ok(true);
-            }
-            let (pending, left) = (REQUESTS.decode(row).ok(), key.0.saturating_sub(now.wall));
-            if now.doubt.is_disputed()
-                && key.0 > now.earliest()
-                && pending.as_ref().is_some_and(was_asked_to_wait)
-            {
-                in_doubt.push(key);
-                return Ok(in_doubt.len() < MOST_PASSED_IN_A_DOUBT);
-            }
-            // If more is left than was ever meant, the time came from a clock that was ahead of this one.
-            let longest = pending.as_ref().map_or(0, |pending| pending.wait).max(LONGEST_BACKOFF);
-            let left = if left > longest { 0 } else { left };
-            if left > 0 || budget == 0 {
-                due.next_in = Some(left);
-                return Ok(false);
-            }
-            budget = budget.saturating_sub(1 + row.len() / BYTES_PER_STEP);
-            found.push((Due::new(key, Host::default(), pending.as_ref()), pending.map(|it| it.request.url)));
-            Ok(true)
-        })?;
-        if let Some(&key) = in_doubt.first() {
-            (due.cursor, due.next_in) = (key, Some(PUT_OFF_BY.min(due.next_in.unwrap_or(Millis::MAX))));
-        }
-        let floor = first.iter().chain(known.first()).min();
-        *self.header.request_floor_mut() = floor.map_or(self.header.cold.http.request_floor, |key| key.0);
-        for (request, url) in found {
-            // Whatever is wrong with one is dealt with when it is started.
-            due.requests
-                .push(Due { host: url.and_then(|url| self.host_of(&url)).unwrap_or_default(), ..request });
-        }
-        Ok(due)
-    }
-
-    fn host_of(&self, url: &MaybeSecret) -> Option<Host> {
+    pub(super) fn host_of(&self, url: &MaybeSecret) -> Option<Host> {
         match url {
             MaybeSecret::Plain(url) => Some(Host::of(url)),
             MaybeSecret::Secret(name) => self.secret(name).ok().map(|url| Host::of(&url.0)),
@@ -195,7 +131,7 @@ impl Edit<'_, part::Requests> {
         interrupted: &BTreeSet<RequestKey>,
     ) -> Result<Vec<Started>> {
         if self.header.is_being_deleted() {
-            return Ok(Vec::new());
+            return Ok(keys.iter().map(|_| Started::Not).collect());
         }
         self.quota().waive();
         keys.iter().map(|key| self.start_request(host, *key, led_for, interrupted.contains(key))).collect()
@@ -218,6 +154,16 @@ impl Edit<'_, part::Requests> {
             row => row?,
         };
         let Some(pending) = pending else { return Ok(Started::Not) };
+        if was_asked_to_wait(&pending) {
+            let now = self.setting.now;
+            match key.0.saturating_sub(now.wall) {
+                _ if now.doubt.is_disputed() && key.0 > now.earliest() => return Ok(Started::Waits),
+                0 => {}
+                left if left <= longest_wait(Some(&pending)) => return Ok(Started::Early),
+                // Nothing tells how much of the wait has passed.
+                _ => return self.move_request(key, now.wall + pending.wait, &pending).map(not),
+            }
+        }
         let attempts = self.attempts_of(key.1, &pending)?;
         let may_have_begun =
             attempts.is_open && (pending.leadership != self.setting.leadership || was_interrupted);
@@ -226,11 +172,13 @@ impl Edit<'_, part::Requests> {
         }
         if pending.request.reply_to.is_some() {
             // Otherwise it would be sent again and again, for an answer that is refused.
-            self.check_events_can_be_timed()?;
+            if self.check_events_can_be_timed().is_err() {
+                return Ok(Started::Waits);
+            }
             if !self.quota().has_room_for(Growth::Arrival)?
                 || self.quota().answer_must_wait(&pending.program)?
             {
-                return self.put_off(key, pending).map(not);
+                return self.put_off(key, pending);
             }
         }
         if let Some(cause) = self.end_of_retries(&pending, &attempts) {
@@ -240,7 +188,7 @@ impl Edit<'_, part::Requests> {
             return Ok(Started::Moved(now));
         }
         if pending.request.sign.is_some() && self.setting.now.doubt.is_disputed_beyond(SIGNED_WITHIN) {
-            return self.put_off(key, pending).map(not);
+            return self.put_off(key, pending);
         }
         match self.prepare(host, key, &pending, attempts) {
             Ok(Ok(job)) => {
@@ -248,7 +196,7 @@ impl Edit<'_, part::Requests> {
                 Ok(Started::Attempt(job.into(), sink))
             }
             Ok(Err(forbidden)) => self.fail_request(key, pending, forbidden).map(not),
-            Err(Problem::NoKey(_)) => self.put_off(key, pending).map(not),
+            Err(Problem::NoKey(_)) => self.put_off(key, pending),
             Err(problem) => self.give_up_unless_disk_failed(key, pending, problem).map(not),
         }
     }
@@ -304,6 +252,7 @@ impl Edit<'_, part::Requests> {
             && has_reply
             && !self.is_withheld(key, pending)
             && !self.is_orphan(key, pending)?;
+        let deadline = self.deadline_of_attempt(pending, &attempts);
         let ticket = HttpTicket {
             space: self.space().clone(),
             host,
@@ -316,7 +265,17 @@ impl Edit<'_, part::Requests> {
         };
         let (method, body) = (request.method.clone(), request.body.clone());
         let step = self.step_of_attempt(id, pending, (ticket.attempt, key.0));
-        Ok(Ok(HttpJob { step, ticket, method, url, headers, body, timeout: request.timeout, is_granted }))
+        Ok(Ok(HttpJob {
+            step,
+            ticket,
+            method,
+            url,
+            headers,
+            body,
+            timeout: request.timeout,
+            deadline,
+            is_granted,
+        }))
     }
 
     fn sign(&self, secret: &Name, id: &EventId, request: &HttpRequest) -> Result<Signature> {
@@ -356,9 +315,13 @@ impl Edit<'_, part::Requests> {
     }
 
     /// A store that has the wrong secret, or does not know the time, must lose nothing. So this time does not count.
-    fn put_off(&mut self, key: RequestKey, pending: PendingRequest) -> Result<()> {
+    fn put_off(&mut self, key: RequestKey, pending: PendingRequest) -> Result<Started> {
+        // In a later row, it would lose its rank under its limit.
+        if pending.request.policy().limit.is_some() && pending.tries == 0 {
+            return Ok(Started::Waits);
+        }
         let (now, since) = (self.setting.now.wall, self.setting.now.latest());
-        self.move_request(key, now + PUT_OFF_BY, &PendingRequest { since, ..pending })
+        self.move_request(key, now + PUT_OFF_BY, &PendingRequest { since, ..pending }).map(|()| Started::Not)
     }
 
     /// Whether its program has been removed, even if another has taken the name since.

@@ -5,9 +5,9 @@ use tidewell_model::{EventError, EventErrorCode, Name, Seq, Text, mark};
 
 use crate::format::rows::{PendingRequest, REQUEST_KEYS, REQUESTS, RequestKey};
 use crate::format::{Span, pair_in};
+use crate::part;
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
-use crate::{Due, Host, part};
 
 impl Edit<'_, part::Requests> {
     /// For a request that is being added. The retry of a failure takes its key from no later request.
@@ -90,7 +90,7 @@ impl Edit<'_, part::Requests> {
     fn withdraw(&mut self, key: RequestKey, pending: PendingRequest, error: EventError) -> Result<()> {
         let attempts = self.attempts_of(key.1, &pending)?;
         self.remove_request(key, Some(&pending), Some(error.code))?;
-        self.gathered.withdrawn_requests_mut().push(Due::new(key, Host::default(), Some(&pending)));
+        self.gathered.withdrawn_requests_mut().push(key);
         self.failures().conclude_retry(key.1, &pending, Err(Box::new(error.clone())))?;
         if self.is_orphan(key, &pending)? {
             return Ok(());

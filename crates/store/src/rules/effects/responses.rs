@@ -11,38 +11,61 @@ use tidewell_model::outbox::{MaybeSecret, Policy};
 use tidewell_model::{Cause, EventError, EventErrorCode, Json, Millis, Name, UnixMs};
 
 use super::secrets::has_secret;
+use super::streams::Sink;
 use crate::format::rows::{Attempts, PendingRequest, REQUESTS, RequestKey};
 use crate::http::is_worth_repeating;
 use crate::http_answer::Shown;
 use crate::part;
-use crate::problem::Result;
+use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 use crate::{HttpAnswer, HttpBody, HttpResult};
 
+/// What the end of an attempt has done to its request's row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// The row is gone, or has moved.
+    Settled,
+    StillDue,
+    /// Nothing is recorded before the last part of the answer has been handled.
+    Waits,
+}
+
 impl Edit<'_, part::Requests> {
-    /// Records how an attempt ended, unless another's end has been recorded first. False if the request is still due, as it was.
-    pub fn finish_request(&mut self, answer: HttpAnswer) -> Result<bool> {
+    /// Records how an attempt ended, unless another's end has been recorded first.
+    pub fn finish_request(&mut self, answer: &HttpAnswer, sink: Option<&Sink>) -> Result<Ending> {
         let HttpAnswer { ticket, result, shown, has_left } = answer;
         *self.gathered.cannot_wait_mut() = true;
-        let (key, is_sent) = (ticket.key, result != HttpResult::Unsent);
-        let pending = self.stored.get(&REQUESTS, &key)?.filter(|_| !self.header.is_being_deleted());
-        let Some(pending) = pending else { return Ok(true) };
+        let (key, settled) = (ticket.key, |()| Ending::Settled);
+        let is_sent = *result != HttpResult::Unsent;
+        let pending = match self.stored.get(&REQUESTS, &key) {
+            // Its next turn lists the loss.
+            Err(Problem::Malformed(_)) => return Ok(Ending::StillDue),
+            pending => pending?.filter(|_| !self.header.is_being_deleted()),
+        };
+        let Some(pending) = pending else { return Ok(Ending::Settled) };
+        if let (Some(sink), HttpResult::Response { body: HttpBody::Streamed, .. }) = (sink, result) {
+            if let Some(error) = sink.failure() {
+                return self.fail_request(key, pending, error).map(settled);
+            } else if self.has_queued_part(sink)? {
+                return Ok(Ending::Waits);
+            }
+        }
         let mut attempts = self.attempts_of(key.1, &pending)?;
         if pending.request.policy.is_none() || attempts.is_open && attempts.begun == ticket.attempt {
             attempts.is_open = false;
             attempts.begun = attempts.begun.saturating_sub((!is_sent).into());
             attempts.may_have_arrived = attempts.may_have_arrived.saturating_sub((!has_left).into());
             self.record_attempts(key.1, &pending, &attempts);
-        } else if !matches!(result, HttpResult::Response { status, body: HttpBody::Text(_), .. } if !is_worth_repeating(status))
+        } else if !matches!(result, HttpResult::Response { status, body: HttpBody::Text(_), .. } if !is_worth_repeating(*status))
         {
             // A later attempt has begun, whose end counts unless this one has a whole answer.
-            return Ok(true);
+            return Ok(Ending::StillDue);
         }
         match self.has_carried_only(key.1, &pending.request, &ticket.secrets) {
-            Ok(true) => self.take_result(key, pending, result, shown).map(|()| is_sent),
-            // A later attempt has carried a value that this answer may quote.
-            Ok(false) => Ok(false),
-            Err(problem) => self.give_up_unless_disk_failed(key, pending, problem).map(|()| true),
+            Ok(true) if is_sent => self.take_result(key, pending, result.clone(), shown).map(settled),
+            // Unless it is unsent, a later attempt has carried a value that this answer may quote.
+            Ok(_) => Ok(Ending::StillDue),
+            Err(problem) => self.give_up_unless_disk_failed(key, pending, problem).map(settled),
         }
     }
 
@@ -51,7 +74,7 @@ impl Edit<'_, part::Requests> {
         key: RequestKey,
         pending: PendingRequest,
         result: HttpResult,
-        shown: Shown,
+        shown: &Shown,
     ) -> Result<()> {
         // The network's errors may name the host.
         let network_error = |pending: &PendingRequest, message| match &pending.request.url {
@@ -81,7 +104,7 @@ impl Edit<'_, part::Requests> {
             return self.retry_request(key, pending, &answered(), asked);
         }
         let withheld = self.is_withheld(key, &pending);
-        let shown = if withheld { Shown::default() } else { shown };
+        let shown = if withheld { &Shown::default() } else { shown };
         match (pending.request.reply_to.is_some(), body) {
             (true, HttpBody::CutOff(message)) => {
                 let cause = network_error(&pending, message);
@@ -107,7 +130,7 @@ impl Edit<'_, part::Requests> {
                 self.give_up_request(key, pending, cause)
             }
             (false, _) => {
-                let cause = match shown.body.filter(|text| !text.trim().is_empty()) {
+                let cause = match shown.body.as_ref().filter(|text| !text.trim().is_empty()) {
                     Some(text) => format!("{}: {}", answered(), excerpt(text.trim())),
                     None => answered(),
                 };
@@ -204,7 +227,7 @@ struct Reply<'a> {
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     withheld: bool,
     #[serde(flatten)]
-    shown: Shown,
+    shown: &'a Shown,
 }
 
 /// The wait that `Retry-After` asks for, in seconds or until a date.

@@ -1,4 +1,6 @@
 //! The parts of a streamed answer. Each is an event, so the program's one queue keeps them in order, and before the reply.
+//!
+//! Nothing follows a part before it has been handled. If it has failed, the request ends, since its text has a hole.
 
 use serde::Serialize;
 use tidewell_model::hops::Hops;
@@ -24,6 +26,8 @@ pub struct Sink {
     judged: Option<Seq>,
     /// That of the last part.
     pub last_event: Option<Seq>,
+    /// Why that has failed.
+    failed: Option<EventError>,
 }
 
 impl Sink {
@@ -38,7 +42,20 @@ impl Sink {
             cause: pending.cause.clone(),
             judged: None,
             last_event: None,
+            failed: None,
         })
+    }
+
+    /// Takes the failure of any event of its space.
+    pub fn on_failure(&mut self, event: Seq, error: &EventError) {
+        if self.last_event == Some(event) {
+            let message = format!("a part of the answer has failed: {}", error.message);
+            self.failed = Some(EventError::new(error.code, message));
+        }
+    }
+
+    pub(super) fn failure(&self) -> Option<EventError> {
+        self.failed.clone()
     }
 }
 
@@ -67,7 +84,7 @@ impl Edit<'_, part::Requests> {
         {
             return Ok(PartFate::Unwanted);
         }
-        if sink.last_event.map_or(Ok(None), |seq| self.stored_event(seq))?.is_some()
+        if self.has_queued_part(sink)?
             || !self.quota().has_room_for(Growth::Arrival)?
             || self.quota().answer_must_wait(&sink.program)?
         {
@@ -82,11 +99,15 @@ impl Edit<'_, part::Requests> {
         self.queue().accept(event).map(|()| PartFate::Taken(seq))
     }
 
-    /// Fails the request, and gives true, if its program can take no more parts or has lost the right to them.
+    pub(super) fn has_queued_part(&self, sink: &Sink) -> Result<bool> {
+        Ok(sink.last_event.map_or(Ok(None), |seq| self.stored_event(seq))?.is_some())
+    }
+
+    /// Fails the request, and gives true, if its program has missed a part, can take no more, or has lost the right to them.
     fn ends_for_its_program(&mut self, sink: &mut Sink) -> Result<bool> {
         let row = self.program(&sink.program)?;
         let version = row.as_ref().map(|row| row.version);
-        if version.is_some() && version == sink.judged {
+        if version.is_some() && version == sink.judged && sink.failed.is_none() {
             return Ok(false);
         }
         let Some(pending) = self.stored.get(&REQUESTS, &sink.key)? else { return Ok(true) };
@@ -97,16 +118,18 @@ impl Edit<'_, part::Requests> {
             Some(row) if !row.program.manifest.streams.contains(&sink.stream) => {
                 (EventErrorCode::NoHandler, format!("had no stream {:?}", sink.stream))
             }
-            Some(_) => match self.is_granted(sink.key, &pending) {
-                Ok(Ok(_)) => {
-                    sink.judged = version;
-                    return Ok(false);
+            Some(_) => {
+                match sink.failure().map_or_else(|| self.is_granted(sink.key, &pending), |it| Ok(Err(it))) {
+                    Ok(Ok(_)) => {
+                        sink.judged = version;
+                        return Ok(false);
+                    }
+                    Ok(Err(error)) => return self.fail_request(sink.key, pending, error).map(|()| true),
+                    Err(problem) => {
+                        return self.give_up_unless_disk_failed(sink.key, pending, problem).map(|()| true);
+                    }
                 }
-                Ok(Err(forbidden)) => return self.fail_request(sink.key, pending, forbidden).map(|()| true),
-                Err(problem) => {
-                    return self.give_up_unless_disk_failed(sink.key, pending, problem).map(|()| true);
-                }
-            },
+            }
         };
         let message =
             format!("the program {:?} {what} while its request's answer was streamed", sink.program);

@@ -14,6 +14,8 @@ const SAMPLES: u64 = 128;
 const TARGETS_AT_ONCE: usize = 128;
 const REQUEST_BYTES_AT_ONCE: usize = 4 << 20;
 const LEAST_REQUEST_BYTES: usize = 1 << 10;
+/// So many new effects of one program, while the first count goes on.
+const OUTRUNS: u64 = 16_384;
 /// A count for a holder reads so many batches of each kind, and takes the rest to be like them.
 const BATCHES_FOR_A_HOLDER: usize = 32;
 
@@ -42,11 +44,8 @@ impl EffectTally {
     }
 
     pub fn add(&mut self, sender: &Name, effects: u64) {
-        // Before the first count, a few new effects would pass for all.
-        if self.old_at > 0 {
-            *self.senders.entry(sender.clone()).or_default() += effects;
-            self.total += effects;
-        }
+        *self.senders.entry(sender.clone()).or_default() += effects;
+        self.total += effects;
     }
 
     pub fn is_old(&self, now: Millis) -> bool {
@@ -56,7 +55,10 @@ impl EffectTally {
     /// Counts anew if the answer depends on whose effects have left. What cannot be read is left out.
     pub fn blames(&mut self, programs: &[Name], stored: Reader<'_>, header: &Header, now: Millis) -> bool {
         let pending = header.pending_effects();
-        if self.is_behind(programs, 0) && !self.is_behind(programs, self.total.saturating_sub(pending)) {
+        if self.old_at > 0
+            && self.is_behind(programs, 0)
+            && !self.is_behind(programs, self.total.saturating_sub(pending))
+        {
             self.old_at = self.old_at.min(now);
         }
         if self.is_old(now)
@@ -65,6 +67,12 @@ impl EffectTally {
         {
             self.senders = std::mem::take(&mut self.next).senders;
             (self.total, self.old_at) = (pending, now + COUNT_LASTS);
+        }
+        if self.old_at == 0 {
+            // What has yet to be counted is put down to those who could outrun the count.
+            return programs
+                .iter()
+                .any(|program| self.senders.get(program).is_some_and(|&new| new >= OUTRUNS));
         }
         self.is_behind(programs, self.total.saturating_sub(pending))
     }

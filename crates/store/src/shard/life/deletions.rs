@@ -150,8 +150,9 @@ impl Shard {
         let Some(space) = self.life.deletions.agenda.first_due(now) else { return };
         let erasure = self.life.deletions.under_way.get_mut(&space).map(std::mem::take).unwrap_or_default();
         self.trim(context, &space);
-        // An attempt that has begun may not have left yet.
-        let is_sending = self.outbound.has_any_of(&space);
+        context.out.held.extend(self.outbound.withdraw_all(&space));
+        // An attempt that is being broken off may still leave.
+        let is_sending = self.outbound.has_any_in_flight_of(&space);
         let step = |edit: &mut Edit<'_>| {
             if edit.header.is_erasing() {
                 return Ok((edit.deletion().erase(erasure)?, 0));

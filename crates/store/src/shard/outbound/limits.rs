@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tidewell_model::outbox::{Limit, Rate};
-use tidewell_model::{Millis, Name, Seq, mark};
+use tidewell_model::{Millis, Name, Seq, UnixMs, mark};
 
 use crate::format::rows::RequestKey;
 use crate::{Due, LimitName};
@@ -35,14 +35,19 @@ pub struct Limits {
 #[derive(Debug, Default)]
 struct Gate {
     /// The oldest comes first, so a retry does not wait behind later requests.
-    waiting: BTreeMap<Seq, Due>,
+    waiting: BTreeMap<(Seq, UnixMs), Limit>,
     /// Those that have been let through, and those of them that have yet to leave.
     passed: u32,
     unsent: BTreeSet<RequestKey>,
     left_at: VecDeque<Millis>,
     longest_window: Millis,
     next_micros: u64,
+    closed_until: Millis,
     look_at: Option<Millis>,
+}
+
+fn rank(due: &Due) -> (Seq, UnixMs) {
+    (due.key.1, due.key.0)
 }
 
 fn spacing_micros(limit: &Limit) -> u64 {
@@ -52,12 +57,12 @@ fn spacing_micros(limit: &Limit) -> u64 {
 impl Gate {
     /// When the first that waits may pass. `None` if that takes news of an attempt.
     fn opens_at(&self, took_over_at: Option<Millis>) -> Option<Millis> {
-        let (_, limit) = self.waiting.values().next()?.limit.as_deref()?;
+        let limit = self.waiting.values().next()?;
         if limit.at_once.is_some_and(|most| self.passed >= most) {
             return None;
         }
         let window = limit.rate.map_or(0, |rate| rate.window);
-        let inherited = took_over_at.map_or(0, |at| at + FORMER_LEADER_STOPS + window);
+        let inherited = took_over_at.map_or(0, |at| at + FORMER_LEADER_STOPS + window).max(self.closed_until);
         let Some(rate) = limit.rate else { return Some(inherited) };
         let others = (rate.count as usize).checked_sub(self.unsent.len() + 1)?;
         let freed = self.left_at.iter().nth_back(others).map_or(0, |at| at + window);
@@ -69,16 +74,15 @@ impl Gate {
         is_idle.then(|| self.left_at.back().map_or(0, |at| at + self.longest_window))
     }
 
-    fn let_through(&mut self, now: Millis) -> Option<Due> {
-        let (_, due) = self.waiting.pop_first()?;
-        let (_, limit) = due.limit.as_deref()?;
+    fn let_through(&mut self, now: Millis) -> Option<RequestKey> {
+        let ((seq, due), limit) = self.waiting.pop_first()?;
         self.passed += 1;
-        self.unsent.insert(due.key);
+        self.unsent.insert((due, seq));
         self.longest_window = self.longest_window.max(limit.rate.map_or(0, |rate| rate.window));
         let overdue_from =
             (now * 1_000).saturating_sub(if self.next_micros > 0 { CATCH_UP_MICROS } else { 0 });
-        self.next_micros = self.next_micros.max(overdue_from) + spacing_micros(limit);
-        Some(due)
+        self.next_micros = self.next_micros.max(overdue_from) + spacing_micros(&limit);
+        Some((due, seq))
     }
 
     fn note_leaving(&mut self, key: RequestKey, now: Millis, jitter: Millis) {
@@ -117,15 +121,14 @@ impl Limits {
         Some(self.change((space.clone(), due.limit.as_deref()?.0.clone()), change))
     }
 
-    /// Gives it back if it has no limit.
-    pub fn hold(&mut self, space: &Name, due: Due) -> Option<Due> {
-        let Some((name, _)) = due.limit.as_deref() else { return Some(due) };
-        self.change((space.clone(), name.clone()), |gate| gate.waiting.insert(due.key.1, due));
-        None
+    pub fn hold(&mut self, space: &Name, due: &Due) {
+        if let Some((name, limit)) = due.limit.as_deref() {
+            self.change((space.clone(), name.clone()), |gate| gate.waiting.insert(rank(due), limit.clone()));
+        }
     }
 
     /// Each must be [released](Self::release).
-    pub fn next_through(&mut self, now: Millis) -> Option<(Name, Due)> {
+    pub fn next_through(&mut self, now: Millis) -> Option<(Name, RequestKey)> {
         loop {
             let (at, id) = self.looks.first().filter(|(at, _)| *at <= now)?.clone();
             if self.gates[&id].forgotten_at().is_none() {
@@ -161,17 +164,22 @@ impl Limits {
         });
     }
 
-    /// Gives it if it was waiting.
-    pub fn withdraw(&mut self, space: &Name, due: &Due) -> Option<Due> {
-        self.change_gate_of(space, due, |gate| gate.waiting.remove(&due.key.1)).flatten()
+    pub fn withdraw(&mut self, space: &Name, due: &Due) {
+        self.change_gate_of(space, due, |gate| gate.waiting.remove(&rank(due)));
     }
 
-    pub fn withdraw_all(&mut self, space: &Name) -> Vec<Due> {
-        let gates = self.gates.range((space.clone(), LimitName::default())..);
-        let gates = gates.take_while(|(id, _)| id.0 == *space).filter(|(_, gate)| !gate.waiting.is_empty());
-        let ids = Vec::from_iter(gates.map(|(id, _)| id.clone()));
-        let taken = ids.into_iter().flat_map(|id| self.change(id, |gate| std::mem::take(&mut gate.waiting)));
-        taken.map(|(_, due)| due).collect()
+    /// Lets none through this request's limit before then. Gives those that have passed it, and have yet to leave.
+    pub fn close_until(&mut self, space: &Name, due: &Due, until: Millis) -> BTreeSet<RequestKey> {
+        let close = |gate: &mut Gate| {
+            gate.closed_until = until;
+            gate.unsent.clone()
+        };
+        self.change_gate_of(space, due, close).unwrap_or_default()
+    }
+
+    pub fn waiting(&self) -> impl Iterator<Item = (&Name, RequestKey)> {
+        let gates = self.gates.iter();
+        gates.flat_map(|((space, _), gate)| gate.waiting.keys().map(move |&(seq, due)| (space, (due, seq))))
     }
 
     pub fn next_look(&self) -> Option<(Millis, &Name)> {

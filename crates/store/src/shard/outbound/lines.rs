@@ -1,12 +1,12 @@
 //! The requests that are due, so that a slow host delays only those that go to it.
 //!
-//! Each joins the line of its space and host, of which only the keys are in memory. Hosts take turns, and so do the lines
-//! of each host.
+//! Each joins the line of its space and host. Hosts take turns, and so do the lines of each host.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use tidewell_model::{Millis, Name};
 
+use crate::format::rows::RequestKey;
 use crate::{Due, Host, HttpResult, HttpSlot, HttpSlots};
 
 /// For the requests that are not [wide](Due::is_wide).
@@ -14,7 +14,9 @@ const IN_FLIGHT_FOR_A_LINE: usize = 16;
 /// Beside their reserves. One host, or one space, gets half of them at most.
 const PLACES: usize = 512;
 
-pub type Turn = Vec<(Due, HttpSlot)>;
+pub type Turn = Vec<(RequestKey, HttpSlot)>;
+/// A rank in a line.
+pub type Ticket = u64;
 
 #[derive(Debug)]
 pub struct Lines {
@@ -23,17 +25,22 @@ pub struct Lines {
     ready: BTreeMap<Host, VecDeque<Name>>,
     hosts: VecDeque<Host>,
     places: HttpSlots,
+    last_ticket: Ticket,
 }
 
 #[derive(Debug, Default)]
 struct Line {
-    narrow: VecDeque<Due>,
-    wide: VecDeque<Due>,
+    narrow: BTreeMap<Ticket, RequestKey>,
+    wide: BTreeMap<Ticket, RequestKey>,
     narrow_in_flight: usize,
     is_ready: bool,
 }
 
 impl Line {
+    fn queue_of(&mut self, due: &Due) -> &mut BTreeMap<Ticket, RequestKey> {
+        if due.is_wide() { &mut self.wide } else { &mut self.narrow }
+    }
+
     fn narrow_that_may_start(&self) -> usize {
         self.narrow.len().min(IN_FLIGHT_FOR_A_LINE - self.narrow_in_flight)
     }
@@ -42,7 +49,7 @@ impl Line {
 impl Default for Lines {
     fn default() -> Self {
         let (lines, ready, hosts) = Default::default();
-        Self { lines, ready, hosts, places: HttpSlots::new(PLACES) }
+        Self { lines, ready, hosts, places: HttpSlots::new(PLACES), last_ticket: 0 }
     }
 }
 
@@ -58,16 +65,30 @@ impl Lines {
             self.hosts.extend(spaces.is_empty().then_some(host));
             spaces.push_back(space.clone());
         }
-        if line.narrow.is_empty() && line.wide.is_empty() && line.narrow_in_flight == 0 {
+        if !line.is_ready && line.narrow.is_empty() && line.wide.is_empty() && line.narrow_in_flight == 0 {
             self.lines.remove(&id);
         }
         value
     }
 
-    pub fn join(&mut self, space: &Name, due: Due) {
-        self.change(space, due.host, |line| {
-            if due.is_wide() { &mut line.wide } else { &mut line.narrow }.push_back(due)
-        });
+    /// The rank behind all others.
+    pub fn ticket(&mut self) -> Ticket {
+        self.last_ticket += 1;
+        self.last_ticket
+    }
+
+    pub fn join(&mut self, space: &Name, due: &Due, ticket: Ticket) {
+        self.change(space, due.host, |line| line.queue_of(due).insert(ticket, due.key));
+    }
+
+    pub fn leave(&mut self, space: &Name, due: &Due, ticket: Ticket) {
+        self.change(space, due.host, |line| line.queue_of(due).remove(&ticket));
+    }
+
+    pub fn waiting(&self) -> impl Iterator<Item = (&Name, RequestKey)> {
+        self.lines.iter().flat_map(|((space, _), line)| {
+            line.narrow.values().chain(line.wide.values()).map(move |key| (space, *key))
+        })
     }
 
     /// One with a request that waits for nothing but a place.
@@ -81,7 +102,7 @@ impl Lines {
         spaces.iter().position(|space| self.places.room(space, host, now) > 0)
     }
 
-    /// Whose turn it is, and the requests that it may start. Each has a place, until it is [given back](Self::give_back).
+    /// Whose turn it is, and the requests that it may start, if any are left. Each has a place, until it is [given back](Self::give_back).
     pub fn next_turn(&mut self, now: Millis) -> Option<(Name, Host, Turn)> {
         let mut hosts = self.hosts.iter().take(PLACES).enumerate();
         let found = hosts.find_map(|(index, &host)| Some((index, self.first_with_place(host, now)?)));
@@ -101,9 +122,10 @@ impl Lines {
             let narrow = line.narrow_that_may_start().min(room);
             let wide = line.wide.len().min(room - narrow);
             (line.is_ready, line.narrow_in_flight) = (false, line.narrow_in_flight + narrow);
-            Vec::from_iter(line.narrow.drain(..narrow).chain(line.wide.drain(..wide)))
+            let narrow = std::iter::from_fn(|| line.narrow.pop_first()).take(narrow);
+            Vec::from_iter(narrow.chain(std::iter::from_fn(|| line.wide.pop_first()).take(wide)))
         });
-        let placed = |due| (due, self.places.take(&space, host, now).expect("the turn had room"));
+        let placed = |(_, key)| (key, self.places.take(&space, host, now).expect("the turn had room"));
         let taken = taken.into_iter().map(placed).collect();
         Some((space, host, taken))
     }

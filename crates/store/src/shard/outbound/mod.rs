@@ -1,46 +1,48 @@
 //! Starting programs' HTTP requests, and taking in what comes of them.
 //!
-//! A request that falls due waits for its [limit](limits), then in its host's [line](lines), and is then in flight.
+//! A request that falls due enters its queue's [window](windows), waits for its [limit](limits), then in its host's
+//! [line](lines), takes its [turn](turns), and is in flight until its [answer](answers) is stored.
+//!
+//! One map gives the [`State`] of each row that is in memory, and the queues hold only its keys. An edit that fails
+//! loses nothing: the request keeps its rank and its answer, and the edit is tried again.
 
+mod answers;
+mod invariants;
 mod limits;
 mod lines;
-mod parts;
+mod turns;
+mod windows;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tidewell_model::event::EventStatus;
 use tidewell_model::{Millis, Name, Now, UnixMs};
 
+use self::answers::Unstored;
 use self::limits::Limits;
-use self::lines::{Lines, Turn};
-use self::parts::Stream;
-use super::Shard;
+use self::lines::{Lines, Ticket};
+use self::windows::Windows;
 use super::agenda::Agenda;
-use super::chores::RETRY_AFTER;
 use crate::format::rows::RequestKey;
-use crate::http::is_worth_repeating;
-use crate::rules::{DueRequests, SHORT_BACKOFF, Started};
-use crate::{
-    Action, AttemptId, Config, Context, Due, Host, HttpAnswer, HttpNews, HttpOrder, HttpResult, HttpSlot,
-};
+use crate::rules::Sink;
+use crate::{Action, AttemptId, Config, Due, Host, HttpOrder, HttpResult, HttpSlot};
 
-const TURNS_PER_TICK: usize = 64;
-/// A request that is put off or given up is written anew, and takes no place.
-const WRITTEN_PER_TICK: u64 = 1 << 20;
-const FOUND_PER_TURN: usize = 64;
+/// For one space and host. The others sit out their backoff.
+const MOST_DOZING: usize = 256;
 
 #[derive(Debug)]
 pub struct Outbound {
-    /// By the monotonic clock: the spaces in which a request may fall due.
+    /// By the monotonic clock: the spaces whose rows are to be read.
     pub agenda: Agenda,
     spaces: BTreeMap<Name, SpaceRequests>,
+    /// How many requests those have.
+    count: usize,
     /// They go by [`Self::pace`].
     limits: Limits,
     has_fake_time: bool,
     lines: Lines,
-    /// By the monotonic clock: when to offer each part that waits again.
-    parts: BTreeSet<(Millis, Name, RequestKey)>,
-    /// The requests that this leader has put off for long, each with when it may go early, by the monotonic clock.
-    dozing: BTreeMap<Name, BTreeMap<Host, Dozing>>,
+    /// By the monotonic clock: when each edit that had to wait is tried again.
+    retries: BTreeSet<(Millis, Name, RequestKey)>,
     /// No attempt starts before this, since the shard is about to get another leader.
     paused_until: Millis,
     /// The attempts that were under way when the shard split. They count as failed, as after a takeover.
@@ -48,31 +50,46 @@ pub struct Outbound {
 }
 
 pub type Attempts = BTreeMap<Name, BTreeSet<RequestKey>>;
-type Dozing = BTreeMap<RequestKey, (Millis, Due)>;
 
 #[derive(Debug, Default)]
 struct SpaceRequests {
-    /// Those that wait for a limit or in a line, or are in flight.
-    known: BTreeSet<RequestKey>,
-    /// All requests before it are known.
+    /// A row that moves is another entry. If its old one is left, that finds no row at its turn.
+    all: BTreeMap<RequestKey, (Due, State)>,
+    /// Each row before it is in `all`, or behind a window.
     cursor: RequestKey,
-    flights: BTreeMap<RequestKey, Flight>,
+    windows: Windows,
+    dozing: BTreeMap<Host, BTreeSet<RequestKey>>,
+    flying: BTreeSet<RequestKey>,
+}
+
+#[derive(Debug)]
+enum State {
+    /// It has been put off for long, but may go early if its host answers another after this time.
+    Dozing(Millis),
+    Limited,
+    /// It has passed any limit.
+    Lined(Ticket),
+    /// It could not start, and waits among the retries until this time.
+    Resting(Millis),
+    /// It keeps its place until its end is stored, which bounds the answers in memory.
+    Flying(Box<Flight>),
 }
 
 #[derive(Debug)]
 struct Flight {
-    due: Due,
+    /// It is 0 during the edit that starts it.
     number: u32,
     place: HttpSlot,
-    stream: Option<Stream>,
+    sink: Option<Box<Sink>>,
+    unstored: Option<Unstored>,
 }
 
 impl Outbound {
     pub fn new(config: &Config, now: Now) -> Self {
-        let (agenda, spaces, lines, parts, dozing, interrupted) = Default::default();
+        let (agenda, spaces, count, lines, retries, paused_until, interrupted) = Default::default();
         let has_fake_time = config.has_fake_time;
         let limits = Limits::new((!has_fake_time).then_some(now.mono));
-        Self { agenda, spaces, limits, has_fake_time, lines, parts, dozing, paused_until: 0, interrupted }
+        Self { agenda, spaces, count, limits, has_fake_time, lines, retries, paused_until, interrupted }
     }
 
     /// The clock that limits go by.
@@ -80,7 +97,94 @@ impl Outbound {
         if self.has_fake_time { now.wall } else { now.mono }
     }
 
-    /// A row that is not known may now lie at this key or after it.
+    fn of(&mut self, space: &Name) -> &mut SpaceRequests {
+        self.spaces.entry(space.clone()).or_default()
+    }
+
+    fn get(&self, space: &Name, key: RequestKey) -> Option<&(Due, State)> {
+        self.spaces.get(space)?.all.get(&key)
+    }
+
+    fn flight(&mut self, space: &Name, key: RequestKey) -> Option<&mut Flight> {
+        match self.spaces.get_mut(space)?.all.get_mut(&key)? {
+            (_, State::Flying(flight)) => Some(flight),
+            _ => None,
+        }
+    }
+
+    /// With [`Self::take_out`], this is all that changes a request's state.
+    fn put(&mut self, space: &Name, due: Due, state: State) {
+        match state {
+            State::Dozing(_) => _ = self.of(space).dozing.entry(due.host).or_default().insert(due.key),
+            State::Limited => self.limits.hold(space, &due),
+            State::Lined(ticket) => self.lines.join(space, &due, ticket),
+            State::Resting(until) => _ = self.retries.insert((until, space.clone(), due.key)),
+            State::Flying(_) => _ = self.of(space).flying.insert(due.key),
+        }
+        self.count += 1;
+        let requests = self.of(space);
+        if state.is_in_window() {
+            requests.windows.enter(&due);
+        }
+        let former = requests.all.insert(due.key, (due, state));
+        debug_assert!(former.is_none(), "a request has one state");
+    }
+
+    /// What it has taken of a limit or of the places is still to be given back.
+    fn take_out(&mut self, space: &Name, key: RequestKey) -> Option<(Due, State)> {
+        let room = windows::room(self.count);
+        let requests = self.spaces.get_mut(space)?;
+        let (due, state) = requests.all.remove(&key)?;
+        self.count -= 1;
+        if state.is_in_window() && requests.windows.leave(&due, room) {
+            self.agenda.set(space, Some(0));
+        }
+        match &state {
+            State::Dozing(_) => {
+                if requests.dozing.get_mut(&due.host).is_some_and(|it| it.remove(&key) && it.is_empty()) {
+                    requests.dozing.remove(&due.host);
+                }
+            }
+            State::Limited => self.limits.withdraw(space, &due),
+            State::Lined(ticket) => self.lines.leave(space, &due, *ticket),
+            State::Resting(until) => _ = self.retries.remove(&(*until, space.clone(), key)),
+            State::Flying(flight) => {
+                requests.flying.remove(&key);
+                flight.unstored.as_ref().map(|it| self.retries.remove(&(it.retry_at, space.clone(), key)));
+            }
+        }
+        Some((due, state))
+    }
+
+    /// Puts a request that is due into its first queue.
+    fn line_up(&mut self, space: &Name, due: Due) {
+        let state = if due.limit.is_some() { State::Limited } else { State::Lined(self.lines.ticket()) };
+        self.put(space, due, state);
+    }
+
+    /// Takes a request out, unless it is in flight, and gives back what it has taken of its limit.
+    fn recall(&mut self, space: &Name, key: RequestKey) -> Option<Due> {
+        self.get(space, key).filter(|(_, state)| !matches!(state, State::Flying(_)))?;
+        let (due, state) = self.take_out(space, key)?;
+        if let State::Lined(_) = state {
+            self.limits.release(space, &due, None);
+        }
+        Some(due)
+    }
+
+    /// Takes a request in flight out, and gives back its place and what it has taken of its limit.
+    fn land(&mut self, space: &Name, key: RequestKey, result: &HttpResult, now: Now) -> Due {
+        let Some((due, State::Flying(flight))) = self.take_out(space, key) else {
+            unreachable!("only its own edit ends a flight")
+        };
+        self.lines.give_back(space, &due, flight.place, result, now.mono);
+        self.limits.release(space, &due, (*result != HttpResult::Unsent).then_some(self.pace(now)));
+        // The look also forgets a space that has nothing left in memory.
+        self.agenda.set(space, Some(now.mono));
+        due
+    }
+
+    /// A row that is not in memory may now lie at this key or after it.
     pub fn on_queued(&mut self, space: &Name, key: RequestKey) {
         if let Some(requests) = self.spaces.get_mut(space) {
             requests.cursor = requests.cursor.min(key);
@@ -89,60 +193,65 @@ impl Outbound {
 
     /// Takes a space's count of requests, before and after an edit.
     pub fn track(&mut self, space: &Name, old: u64, new: u64) {
-        if new > old {
+        if new > old || new == 0 && old > 0 {
             self.agenda.set(space, Some(0));
-        } else if new == 0 && old > 0 {
-            self.agenda.set(space, None);
-            self.dozing.remove(space);
-            if self.has_any_of(space) {
-                self.limits.withdraw_all(space).iter().for_each(|due| self.forget(space, due.key));
-            }
         }
     }
 
-    /// For a request that has been cancelled. Gives what breaks its attempt off.
-    pub fn withdraw(&mut self, space: &Name, due: &Due) -> Option<Action> {
+    /// For a row that has been deleted or moved. Gives what breaks its attempt off.
+    pub fn withdraw(&mut self, space: &Name, key: RequestKey) -> Option<Action> {
         // The same edit may have added a request, which the count would not show.
         self.agenda.set(space, Some(0));
-        self.limits.withdraw(space, due).inspect(|waiting| self.forget(space, waiting.key));
-        let number = self.spaces.get(space)?.flights.get(&due.key)?.number;
-        Some(HttpOrder::Stop(AttemptId { space: space.clone(), key: due.key, number }).into())
+        self.recall(space, key);
+        let number = self.flight(space, key)?.number;
+        Some(HttpOrder::Stop(AttemptId { space: space.clone(), key, number }).into())
     }
 
-    fn forget(&mut self, space: &Name, key: RequestKey) {
-        if self.spaces.get_mut(space).is_some_and(|it| it.known.remove(&key) && it.known.is_empty()) {
-            self.spaces.remove(space);
+    /// For a space that is being deleted.
+    pub fn withdraw_all(&mut self, space: &Name) -> Vec<Action> {
+        let keys = Vec::from_iter(self.spaces.get(space).into_iter().flat_map(|it| it.all.keys()).copied());
+        keys.into_iter().filter_map(|key| self.withdraw(space, key)).collect()
+    }
+
+    /// Takes the outcome of any of the space's events, which may be a part of a streamed answer.
+    pub fn on_outcome(&mut self, space: &Name, status: &EventStatus) {
+        let Some((Err(error), _)) = &status.finished else { return };
+        for key in self.spaces.get(space).map(|it| it.flying.clone()).unwrap_or_default() {
+            let sink = self.flight(space, key).and_then(|flight| flight.sink.as_mut());
+            sink.into_iter().for_each(|sink| sink.on_failure(status.seq, error));
         }
     }
 
-    fn flight(&mut self, attempt: &AttemptId) -> Option<&mut Flight> {
-        let flight = self.spaces.get_mut(&attempt.space)?.flights.get_mut(&attempt.key);
-        flight.filter(|flight| flight.number == attempt.number)
-    }
-
-    fn dozing_for(&mut self, space: &Name, host: Host) -> Option<&mut Dozing> {
-        self.dozing.get_mut(space)?.get_mut(&host)
+    fn doze(&mut self, space: &Name, due: Due, may_wake_at: Millis) {
+        let requests = self.of(space);
+        let has_room = requests.dozing.get(&due.host).is_none_or(|it| it.len() < MOST_DOZING);
+        if has_room && !requests.all.contains_key(&due.key) {
+            self.put(space, due, State::Dozing(may_wake_at));
+        }
     }
 
     /// The host has answered one of the space's requests.
     fn wake(&mut self, space: &Name, host: Host, now: Millis) {
-        let dozing = self.dozing_for(space, host).into_iter().flatten();
-        let rested = dozing.take_while(|(_, (from, _))| *from <= now).map(|(_, (_, due))| due.clone());
-        Vec::from_iter(rested).into_iter().for_each(|due| self.line_up(space, due));
+        let dozing = self.spaces.get(space).and_then(|it| it.dozing.get(&host)).into_iter().flatten();
+        let is_rested = |key: &_| matches!(self.get(space, *key), Some((_, State::Dozing(at))) if *at <= now);
+        for key in Vec::from_iter(dozing.copied().take_while(is_rested)) {
+            self.recall(space, key).into_iter().for_each(|due| self.line_up(space, due));
+        }
     }
 
-    /// One with a request that is in flight, or waits for nothing but a place.
+    /// One with a request that is in flight, or waits for nothing but a place or an edit.
     pub fn any_busy(&self) -> Option<&Name> {
-        self.any_in_flight().or(self.lines.any_space())
+        self.lines.any_space().or(self.retries.first().map(|(_, space, _)| space)).or(self.any_in_flight())
     }
 
     fn any_in_flight(&self) -> Option<&Name> {
-        self.spaces.iter().find(|(_, it)| !it.flights.is_empty()).map(|(space, _)| space)
+        self.spaces.iter().find(|(_, it)| !it.flying.is_empty()).map(|(space, _)| space)
     }
 
-    /// No request of the space that is not known falls due before this. `None` if none is known.
+    /// No row of the space is to be read before this. `None` if none is in memory.
     pub fn known_until(&self, space: &Name) -> Option<UnixMs> {
-        Some(self.spaces.get(space)?.cursor.0)
+        let requests = self.spaces.get(space)?;
+        Some(requests.windows.next_refill().map_or(requests.cursor, |it| it.start).0)
     }
 
     /// With a fake time, this is a reading of it.
@@ -152,173 +261,21 @@ impl Outbound {
 
     pub fn has_deadline_within(&self, now: Now, span: Millis) -> bool {
         self.limits.next_look().is_some_and(|(at, _)| at <= self.pace(now) + span && !self.has_fake_time)
-            || self.parts.first().is_some_and(|(at, ..)| *at <= now.mono + span)
+            || self.retries.first().is_some_and(|(at, ..)| *at <= now.mono + span)
             || self.agenda.iter().next().is_some_and(|(at, _)| *at <= now.mono + span)
     }
 
     pub fn attempts(&self) -> Attempts {
-        self.spaces.iter().map(|(space, it)| (space.clone(), it.flights.keys().copied().collect())).collect()
+        self.spaces.iter().map(|(space, it)| (space.clone(), it.flying.clone())).collect()
     }
 
-    pub fn has_any_of(&self, space: &Name) -> bool {
-        self.spaces.contains_key(space)
-    }
-
-    fn line_up(&mut self, space: &Name, due: Due) {
-        self.dozing_for(space, due.host).and_then(|dozing| dozing.remove(&due.key));
-        if self.spaces.entry(space.clone()).or_default().known.insert(due.key)
-            && let Some(due) = self.limits.hold(space, due)
-        {
-            self.lines.join(space, due);
-        }
-    }
-
-    /// For a request that has had its turn.
-    fn release(&mut self, space: &Name, due: &Due, place: HttpSlot, result: &HttpResult, now: Now) {
-        self.lines.give_back(space, due, place, result, now.mono);
-        self.limits.release(space, due, (*result != HttpResult::Unsent).then_some(self.pace(now)));
-        self.forget(space, due.key);
+    pub fn has_any_in_flight_of(&self, space: &Name) -> bool {
+        self.spaces.get(space).is_some_and(|it| !it.flying.is_empty())
     }
 }
 
-impl Shard {
-    /// By the monotonic clock.
-    pub fn pause_attempts_until(&mut self, until: Millis) {
-        self.outbound.paused_until = until;
-    }
-
-    pub fn has_attempts_under_way(&self) -> bool {
-        self.outbound.any_in_flight().is_some()
-    }
-
-    pub(super) fn start_http(&mut self, context: &mut Context<'_>) {
-        self.offer_waiting_parts(context);
-        if context.now.mono < self.outbound.paused_until {
-            return;
-        }
-        for _ in 0..TURNS_PER_TICK {
-            let Some(space) = self.outbound.agenda.first_due(context.now.mono) else { break };
-            self.line_up_requests(context, &space);
-        }
-        self.start_turns(context, TURNS_PER_TICK);
-    }
-
-    fn start_turns(&mut self, context: &mut Context<'_>, most: usize) {
-        while let Some((space, due)) = self.outbound.limits.next_through(self.outbound.pace(context.now)) {
-            self.outbound.lines.join(&space, due);
-        }
-        let full_at = self.written_bytes + WRITTEN_PER_TICK;
-        for _ in 0..most {
-            if self.written_bytes >= full_at || context.ration().is_overdrawn() {
-                break;
-            }
-            let Some((space, host, turn)) = self.outbound.lines.next_turn(context.now.mono) else { break };
-            self.start_turn(context, &space, host, turn);
-        }
-    }
-
-    fn start_turn(&mut self, context: &mut Context<'_>, space: &Name, host: Host, turn: Turn) {
-        let (now, keys) = (context.now, Vec::from_iter(turn.iter().map(|(due, _)| due.key)));
-        let led_for = now.mono.saturating_sub(self.standing.opened_at());
-        let interrupted = self.outbound.interrupted.get(space).cloned().unwrap_or_default();
-        let started = self
-            .chore(context, space, |edit| edit.requests().start_requests(host, &keys, led_for, &interrupted));
-        let (outbound, has_failed) = (&mut self.outbound, started.is_none());
-        let mut started = started.unwrap_or_default().into_iter();
-        for (due, place) in turn {
-            match started.next().unwrap_or(Started::Not) {
-                Started::Attempt(job, sink) => {
-                    // Its end may write the body again, and cannot be refused.
-                    let bytes = job.body.as_ref().map_or(0, |body| body.len());
-                    context.admission.rations.charge(&context.route.replicas, bytes);
-                    let stream = sink.map(|sink| Stream { sink: *sink, waiting: None });
-                    let flight = Flight { number: job.ticket.attempt, due, place, stream };
-                    outbound.spaces.entry(space.clone()).or_default().flights.insert(job.ticket.key, flight);
-                    context.out.held.push(HttpOrder::Start(job).into());
-                }
-                Started::Moved(host) => {
-                    outbound.release(space, &due, place, &HttpResult::Unsent, now);
-                    outbound.line_up(space, Due { host, ..due });
-                }
-                // It may have been put off.
-                Started::Not => {
-                    outbound.release(space, &due, place, &HttpResult::Unsent, now);
-                    outbound.agenda.set(space, Some(now.mono));
-                }
-            }
-        }
-        if has_failed {
-            outbound.on_queued(space, RequestKey::default());
-            outbound.agenda.set(space, Some(now.mono + RETRY_AFTER));
-        }
-    }
-
-    fn line_up_requests(&mut self, context: &mut Context<'_>, space: &Name) {
-        let mut requests = self.outbound.spaces.remove(space).unwrap_or_default();
-        let due = self.chore(context, space, |edit| {
-            edit.requests().find_due_requests(&requests.known, requests.cursor, FOUND_PER_TURN)
-        });
-        let due = due.unwrap_or(DueRequests {
-            requests: Vec::new(),
-            cursor: requests.cursor,
-            next_in: Some(RETRY_AFTER),
-        });
-        self.outbound.agenda.set(space, due.next_in.map(|wait| context.now.mono + wait));
-        requests.cursor = due.cursor;
-        if !requests.known.is_empty() || !due.requests.is_empty() {
-            self.outbound.spaces.insert(space.clone(), requests);
-        }
-        due.requests.into_iter().for_each(|due| self.outbound.line_up(space, due));
-    }
-
-    /// Takes news of an attempt that this shard, or an earlier leadership of it, has started.
-    pub fn on_http(&mut self, context: &mut Context<'_>, news: impl Into<HttpNews>) {
-        match self.waiting.unless_cut(news.into()) {
-            Some(HttpNews::Left(attempt)) => {
-                if let Some(due) = self.outbound.flight(&attempt).map(|flight| flight.due.clone()) {
-                    self.outbound.limits.on_left(&attempt.space, &due, self.outbound.pace(context.now));
-                }
-            }
-            Some(HttpNews::Part(attempt, text)) => self.on_part(context, attempt, text),
-            Some(HttpNews::Ended(answer)) => self.on_answer(context, answer),
-            None => {}
-        }
-    }
-
-    fn on_answer(&mut self, context: &mut Context<'_>, answer: HttpAnswer) {
-        let (attempt, host, now) = (answer.ticket.id(), answer.ticket.host, context.now);
-        let (outbound, space) = (&mut self.outbound, &attempt.space);
-        let is_own = outbound.flight(&attempt).is_some();
-        let flight =
-            outbound.spaces.get_mut(space).filter(|_| is_own).and_then(|it| it.flights.remove(&attempt.key));
-        let due = flight.map(|Flight { due, place, .. }| {
-            outbound.release(space, &due, place, answer.result(), now);
-            due
-        });
-        // Only the leader that has started a stream knows that it has had all its parts.
-        if !self.range.contains(space.space_hash()) || answer.ticket.is_streamed && !is_own {
-            return;
-        }
-        if matches!(answer.result, HttpResult::Response { status, .. } if !is_worth_repeating(status)) {
-            outbound.wake(space, host, now.mono);
-        }
-        let finished = self.chore(context, space, |edit| {
-            Ok((edit.requests().finish_request(answer)?, edit.gathered.requests.dozing))
-        });
-        let frees_a_limit = due.as_ref().is_some_and(|due| due.limit.is_some());
-        match (finished, due) {
-            (Some((false, _)), Some(due)) => self.outbound.line_up(space, due),
-            (Some((false, _)) | None, _) => self.outbound.on_queued(space, attempt.key),
-            (Some((true, Some(key))), Some(due)) => {
-                let dozing = self.outbound.dozing.entry(space.clone()).or_default().entry(host).or_default();
-                dozing.insert(key, (now.mono + SHORT_BACKOFF, Due { key, ..due }));
-            }
-            (Some((true, _)), _) => {}
-        }
-        self.outbound.agenda.set(space, Some(now.mono));
-        // The next attempt then shares this answer's commit, where a tick would come 10 ms later.
-        if frees_a_limit && now.mono >= self.outbound.paused_until {
-            self.start_turns(context, 1);
-        }
+impl State {
+    fn is_in_window(&self) -> bool {
+        matches!(self, Self::Limited | Self::Lined(_) | Self::Resting(_))
     }
 }

@@ -216,13 +216,14 @@ impl Shard {
         self.channels.push(space, header, &gathered.written.values, context.now.mono, held);
         held.extend(gathered.rollback.take().map(|evidence| Action::ReportRollback(space.clone(), evidence)));
 
-        held.extend(gathered.requests.withdrawn.iter().filter_map(|due| self.outbound.withdraw(space, due)));
+        held.extend(gathered.requests.withdrawn.iter().filter_map(|key| self.outbound.withdraw(space, *key)));
 
         let is_first = resident.open.is_none();
         let edit = open.note(&mut resident.open, (space, place), &before, bytes);
         edit.has_changed |= has_changed;
         edit.handled += runs.events;
         for status in gathered.finished.drain(..) {
+            self.outbound.on_outcome(space, &status);
             self.waiters.finish(space, &status, held);
             held.extend(edit.finish(status));
         }

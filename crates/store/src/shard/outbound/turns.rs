@@ -1,0 +1,110 @@
+//! Starting the attempts whose turn has come.
+
+use tidewell_model::{Millis, Name, Now};
+
+use super::lines::Turn;
+use super::{Flight, Outbound, State};
+use crate::format::rows::RequestKey;
+use crate::rules::Started;
+use crate::shard::Shard;
+use crate::shard::chores::RETRY_AFTER;
+use crate::{Context, Due, Host, HttpOrder, HttpResult};
+
+const TURNS_PER_TICK: usize = 64;
+/// A request that is put off or given up is written anew, and takes no place.
+pub(super) const WRITTEN_PER_TICK: u64 = 1 << 20;
+
+impl Outbound {
+    fn let_through_limits(&mut self, now: Now) {
+        while let Some((space, key)) = self.limits.next_through(self.pace(now)) {
+            let (due, _) = self.take_out(&space, key).expect("a limit holds only known requests");
+            let ticket = self.lines.ticket();
+            self.put(&space, due, State::Lined(ticket));
+        }
+    }
+
+    /// For one that cannot start yet. No later request under its limit may have its first attempt meanwhile.
+    fn rest(&mut self, space: &Name, due: Due, now: Now) {
+        if due.limit.is_none() || due.is_retry {
+            return self.put(space, due, State::Resting(now.mono + RETRY_AFTER));
+        }
+        for key in self.limits.close_until(space, &due, self.pace(now) + RETRY_AFTER) {
+            self.recall(space, key).into_iter().for_each(|passed| self.line_up(space, passed));
+        }
+        self.line_up(space, due);
+    }
+}
+
+impl Shard {
+    /// By the monotonic clock.
+    pub fn pause_attempts_until(&mut self, until: Millis) {
+        self.outbound.paused_until = until;
+    }
+
+    /// With those whose ends have yet to be stored.
+    pub fn has_attempts_under_way(&self) -> bool {
+        self.outbound.any_in_flight().is_some()
+    }
+
+    pub(in crate::shard) fn start_http(&mut self, context: &mut Context<'_>) {
+        self.retry_edits(context);
+        if context.now.mono < self.outbound.paused_until {
+            return;
+        }
+        for _ in 0..TURNS_PER_TICK {
+            let Some(space) = self.outbound.agenda.first_due(context.now.mono) else { break };
+            self.look_for_requests(context, &space);
+        }
+        self.start_turns(context, TURNS_PER_TICK);
+    }
+
+    pub(super) fn start_turns(&mut self, context: &mut Context<'_>, most: usize) {
+        self.outbound.let_through_limits(context.now);
+        let full_at = self.written_bytes + WRITTEN_PER_TICK;
+        for _ in 0..most {
+            if self.written_bytes >= full_at || context.ration().is_overdrawn() {
+                break;
+            }
+            let Some((space, host, turn)) = self.outbound.lines.next_turn(context.now.mono) else { break };
+            self.start_turn(context, &space, host, turn);
+        }
+    }
+
+    fn start_turn(&mut self, context: &mut Context<'_>, space: &Name, host: Host, turn: Turn) {
+        let (now, keys) = (context.now, Vec::from_iter(turn.iter().map(|(key, _)| *key)));
+        for (key, place) in turn {
+            let (due, _) = self.outbound.take_out(space, key).expect("a line holds only known requests");
+            let flight = Flight { number: 0, place, sink: None, unstored: None };
+            self.outbound.put(space, due, State::Flying(flight.into()));
+        }
+        let led_for = now.mono.saturating_sub(self.standing.opened_at());
+        let interrupted = self.outbound.interrupted.get(space).cloned().unwrap_or_default();
+        let started = self
+            .chore(context, space, |edit| edit.requests().start_requests(host, &keys, led_for, &interrupted));
+        let mut started = started.unwrap_or_default().into_iter();
+        for key in keys {
+            self.follow_start(context, space, key, started.next().unwrap_or(Started::Waits));
+        }
+    }
+
+    fn follow_start(&mut self, context: &mut Context<'_>, space: &Name, key: RequestKey, started: Started) {
+        let (outbound, now) = (&mut self.outbound, context.now);
+        if let Started::Attempt(mut job, sink) = started {
+            // Its end may write the body again, and cannot be refused.
+            let bytes = job.body.as_ref().map_or(0, |body| body.len());
+            context.admission.rations.charge(&context.route.replicas, bytes);
+            // A test's time stands still meanwhile.
+            job.deadline.take_if(|_| outbound.has_fake_time);
+            let flight = outbound.flight(space, key).expect("only its own edit ends a flight");
+            (flight.number, flight.sink) = (job.ticket.attempt, sink);
+            return context.out.held.push(HttpOrder::Start(job).into());
+        }
+        let due = outbound.land(space, key, &HttpResult::Unsent, now);
+        match started {
+            Started::Moved(host) => outbound.line_up(space, Due { host, ..due }),
+            Started::Waits => outbound.rest(space, due, now),
+            Started::Early => outbound.on_queued(space, key),
+            Started::Attempt(..) | Started::Not => {}
+        }
+    }
+}
