@@ -38,3 +38,4 @@ This goes by the node's monotonic clock. A machine that is frozen together with 
 ## Test
 
 `tidewell-lab sim --withdrawals` hides the settings from half of the gateways' maps. Under faults it removes audiences, narrows terms and replaces keys. No later call may succeed, no watch may see a write from 5 s later, and other changes may refuse nobody.
+150 seeds pass. It fails without the check at the shard, and also if a confirmation holds for 50 minutes.
