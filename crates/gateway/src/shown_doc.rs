@@ -5,13 +5,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde::Serialize;
+use tidewell_model::limits::NO_ROOM_TO_GROW;
 use tidewell_model::load::Versioned;
-use tidewell_model::{DocId, EventError, EventErrorCode, Json, Seq};
+use tidewell_model::{ApiError, DocId, ErrorCode, EventError, EventErrorCode, Json, Seq};
 
 use crate::auth::{Claims, Right};
 
 const UNTOLD: &str =
     "the program has failed; a token with `operate`, or that may read the whole space, is told why";
+const UNTOLD_LOAD: &str =
+    "no copy can read something that this needs; a token with `operate`, or that may read the whole space, is told what";
 
 /// How much a client is told of an error of a derived value, index or query, which may quote any document.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +39,17 @@ impl Disclosure {
             }
             (Self::Code, code) => Cow::Owned(EventError::new(code, UNTOLD)),
         }
+    }
+
+    /// For a read that has failed as a whole.
+    pub fn of_refusal(self, error: ApiError) -> ApiError {
+        let message = match error.code {
+            _ if self == Self::All => return error,
+            ErrorCode::LoadFailed => UNTOLD_LOAD.into(),
+            _ if error.message.ends_with(NO_ROOM_TO_GROW) => format!("a derived value or index {NO_ROOM_TO_GROW}"),
+            _ => return error,
+        };
+        ApiError { message, ..error }
     }
 }
 

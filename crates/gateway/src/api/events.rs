@@ -15,7 +15,8 @@ use tidewell_model::program::check_open_to_clients;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::seniority::RequestTag;
 use tidewell_model::version::SIXTH;
-use tidewell_model::{ApiError, Cause, ErrorCode, Json, Millis, ShownCause, Text, limits};
+use tidewell_model::limits::NO_ROOM_TO_GROW;
+use tidewell_model::{EventErrorCode, ApiError, Cause, ErrorCode, Json, Millis, ShownCause, Text, limits};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::{Answer, Scope, name, ok};
@@ -166,10 +167,12 @@ async fn wait_for(scope: &Scope<'_>, mut status: EventStatus, until: Instant) ->
     status
 }
 
-/// A handler answers for what it throws itself, but not for an error that it has read.
+/// A handler answers for what it throws itself, but not for an error that it has read, or a read that has failed.
 fn as_disclosed(scope: &Scope<'_>, mut status: EventStatus) -> EventStatus {
     if let Some((Err(error), _)) = &mut status.finished
-        && error.follows_a_failed_read()
+        && (error.follows_a_failed_read()
+            || error.code == EventErrorCode::LoadFailed
+            || error.message.ends_with(NO_ROOM_TO_GROW))
     {
         **error = Disclosure::to(scope.claims).of(error).into_owned();
     }

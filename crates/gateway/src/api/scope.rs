@@ -10,6 +10,7 @@ use tidewell_model::{ApiError, Cause, ErrorCode, Name, Tenant, Text, limits};
 
 use super::{Answer, ok};
 use crate::Gateway;
+use crate::shown_doc::Disclosure;
 use crate::auth::Claims;
 use crate::calls::wrong_response;
 use crate::http::{Headers, bad_request, decode_path, query_params};
@@ -44,7 +45,8 @@ impl Scope<'_> {
     }
 
     pub async fn select(&self, selection: Selection) -> Result<Docs, ApiError> {
-        self.gateway.calls.select(&self.space, selection, self.issued).await
+        let docs = self.gateway.calls.select(&self.space, selection, self.issued).await;
+        docs.map_err(|error| Disclosure::to(self.claims).of_refusal(error))
     }
 
     /// Makes a write under the request's idempotency key.

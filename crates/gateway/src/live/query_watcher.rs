@@ -55,6 +55,7 @@ impl QueryWatcher {
             {
                 Ok(next) => next,
                 Err(error) => {
+                    let error = self.disclosure.get().of_refusal(error);
                     return Err(Box::pin(explain(&self.gateway.calls, &self.space, self.issued, error)).await);
                 }
             };

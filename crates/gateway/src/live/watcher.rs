@@ -75,6 +75,7 @@ impl Watcher {
             let (update, tenant) = match update.await {
                 Ok(next) => next,
                 Err(error) => {
+                    let error = self.disclosure.get().of_refusal(error);
                     return Err(Box::pin(explain(&self.gateway.calls, &self.space, self.issued, error)).await);
                 }
             };
