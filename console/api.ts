@@ -1,17 +1,19 @@
 // The HTTP API of the node that served this page.
 import { nodeUrl } from "./address.js";
 import { parse } from "./json.js";
-import { learnNodes, noteAnswer, noteRefusedToken, noteSilence } from "./reach.js";
+import { learnNodes, noteAnswer, noteLife, noteRefusedToken, noteSilence } from "./reach.js";
 
-export type Problem = { code: string; message: string; stack?: string };
+export type Problem = { code: string; message: string; stack?: string; retryable?: boolean };
 export type Doc = { id: string; version: number; value?: unknown; error?: Problem };
 
 export class ApiError extends Error {
   readonly code: string;
+  readonly isRetryable: boolean;
 
-  constructor({ code, message }: Problem) {
+  constructor({ code, message, retryable = false }: Problem) {
     super(message);
     this.code = code;
+    this.isRetryable = retryable;
   }
 }
 
@@ -82,6 +84,19 @@ export class Api {
 
   async get<Body>(path: string): Promise<Body> {
     return parse(await this.send("GET", path));
+  }
+}
+
+const PROBE_MS = 2500;
+
+/** Notices a silent node in any view, however seldom that asks. */
+export async function followNode(api: Api): Promise<void> {
+  for (await pause(PROBE_MS / 2); !api.signal.aborted; await pause(PROBE_MS / 2)) {
+    const signal = AbortSignal.any([api.signal, AbortSignal.timeout(PROBE_MS)]);
+    await fetch(`${nodeUrl()}/healthz`, { signal, cache: "no-store" }).then(
+      (response) => (response.ok ? noteLife() : noteSilence()),
+      () => api.signal.aborted || noteSilence(),
+    );
   }
 }
 

@@ -1,6 +1,6 @@
 // The nodes and shards, as the control group knows them.
 import { address } from "./address.js";
-import { type Api, ApiError } from "./api.js";
+import { type Api, ApiError, pause } from "./api.js";
 import { badge, count, figures, group, h, muted, row, table, time } from "./dom.js";
 import { learnNodes } from "./reach.js";
 import { traffic } from "./traffic.js";
@@ -74,11 +74,25 @@ function drawHistory({ entries }: { entries: Entry[] }) {
 
 async function members(api: Api): Promise<Cluster> {
   const cluster = await api.get<Cluster>("/v1/cluster");
-  learnNodes(cluster.nodes.flatMap(({ up, url }) => (up ? url : [])));
+  learnNodes(
+    cluster.nodes.flatMap(({ up, url }) => (up ? url : [])),
+    [],
+  );
   return cluster;
 }
 
-export const learnMembers = (api: Api) => members(api).catch(() => {});
+const MEMBERS_MS = 3000;
+
+/** Keeps the nodes current that are offered if this one falls silent. */
+export async function followMembers(api: Api): Promise<void> {
+  for (; !api.signal.aborted; await pause(MEMBERS_MS)) {
+    const error = await members(api).then(
+      () => undefined,
+      (error: unknown) => error,
+    );
+    if (error instanceof ApiError && !error.isRetryable) return;
+  }
+}
 
 function membersPanel(api: Api) {
   const panel = new Panel("Nodes and shards");

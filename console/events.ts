@@ -72,7 +72,7 @@ const drawChain = (chain: Link[]) =>
 export const causes: View = (api, space, name) => {
   const id = new URLSearchParams(location.hash.slice(1)).get("event");
   const box = searchBox("Event id", "Id", (event) => {
-    location.hash = address("Causes", name, { event });
+    location.hash = address("Causes", isEventId(event) ? spaceOf(event) : name, { event });
   });
   const panel = new Panel("Causes", box);
   if (id && isEventId(id))

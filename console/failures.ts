@@ -3,7 +3,7 @@ import { actionsOnAll } from "./all-failures.js";
 import { type Api, ApiError, type Doc, type Problem } from "./api.js";
 import { badge, button, code, count, empty, folded, group, h, muted, note, time } from "./dom.js";
 import { type Cause, drawCause } from "./events.js";
-import { json } from "./json.js";
+import { json, written } from "./json.js";
 import { byText, ListPanel } from "./pager.js";
 import { describe, type View } from "./view.js";
 
@@ -89,7 +89,7 @@ export const failures: View = (api, space) => {
       [target, program, stream].join("/"),
       error.code,
       error.message,
-      JSON.stringify(payload),
+      written(payload),
       Object.values(cause),
     ].join("\n");
   const list = new ListPanel(
@@ -104,8 +104,17 @@ export const failures: View = (api, space) => {
     outcome,
   );
   const { panel } = list;
-  const tell = (text: string) => outcome.replaceChildren(muted(text));
-  panel.element.firstChild?.after(actionsOnAll(api, space, tell, () => list.pager.restart()));
+  const onAll = actionsOnAll(api, space, {
+    ids: () => list.all(({ id }) => id).then(({ parts, search }) => ({ ids: parts, search })),
+    onFilter({ program, code }) {
+      const passes = (it: Failure) =>
+        (!program || it.program === program) && (!code || it.error.code === code);
+      list.filter(program || code ? passes : undefined);
+    },
+    tell: (text) => outcome.replaceChildren(muted(text)),
+    onEnd: () => list.pager.restart(),
+  });
+  panel.element.firstChild?.after(onAll);
 
   function actions({ id, program, replied }: Failure) {
     const path = `${space}/failures/${encodeURIComponent(id)}`;

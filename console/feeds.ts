@@ -2,6 +2,7 @@
 import { address } from "./address.js";
 import { type Api, ApiError } from "./api.js";
 import { badge, code, count, exactly, group, h, muted, note, row, shorten, table } from "./dom.js";
+import { written } from "./json.js";
 import { Panel, polled, type View } from "./view.js";
 
 type Feed = { name: string; prefix: string; keepMs: number };
@@ -42,9 +43,7 @@ function drawFeeds({ feeds }: { feeds: Feed[] }, space: string) {
 }
 
 function drawChange({ space, seq, id, deleted, user, value }: Change) {
-  const content = deleted
-    ? badge("deleted", "warn")
-    : code(shorten(JSON.stringify(value) ?? "", VALUE_LENGTH));
+  const content = deleted ? badge("deleted", "warn") : code(shorten(written(value), VALUE_LENGTH));
   return row(
     space ? h("a", { href: address("Documents", space) }, space) : "all",
     JSON.stringify(seq) ?? "",
@@ -62,9 +61,10 @@ function newest(api: Api, feed: string) {
     group(
       table(
         ["Space", "Seq", "Document", "Value", "User"],
-        shown.changes.map(drawChange),
+        shown.changes.slice(0, MOST_CHANGES).map(drawChange),
         "Nothing has changed since this page was opened.",
       ),
+      shown.changes.length > MOST_CHANGES && note(`Only the newest ${MOST_CHANGES} changes are shown.`),
       shown.hasSkipped && note("This is a sample, since the feed has more changes than a page can show."),
     );
   const follow = async () => {
@@ -73,7 +73,7 @@ function newest(api: Api, feed: string) {
       if (error instanceof ApiError && error.code === "not_found") [after, changes] = ["now", []];
       throw error;
     });
-    changes = [...page.changes.slice(-MOST_CHANGES).reverse(), ...changes].slice(0, MOST_CHANGES);
+    changes = [...page.changes.reverse(), ...changes].slice(0, MOST_CHANGES + 1);
     hasSkipped ||= page.more;
     after = page.more ? "now" : page.next;
     panel.showUnlessInUse({ changes, hasSkipped }, draw);

@@ -39,11 +39,17 @@ function withStringsIsolated(text: string): Node {
   return nodes;
 }
 
+/** The text of a value from `parse`. */
+export const written = (value: unknown, indent = 0): string =>
+  changeMarkedKeys(JSON.stringify(value, null, indent) ?? "", (key) => key.slice(1));
+
+/** Of an object from `parse`. */
+export const entriesOf = <Value>(object: Record<string, Value>): [string, Value][] =>
+  Object.entries(object).map(([key, value]) => [MARKED.test(key) ? key.slice(1) : key, value]);
+
 /** One line, which opens to the whole value if it is long. The value is from `parse`. */
 export function json(value: unknown) {
-  const written = (indent: number) =>
-    changeMarkedKeys(JSON.stringify(value, null, indent), (key) => key.slice(1));
-  const line = written(0);
+  const line = written(value);
   const summary = code(withStringsIsolated(shorten(line, LINE_LENGTH)));
-  return line.length <= LINE_LENGTH ? summary : folded(summary, withStringsIsolated(written(2)));
+  return line.length <= LINE_LENGTH ? summary : folded(summary, withStringsIsolated(written(value, 2)));
 }

@@ -1,7 +1,7 @@
 // The frame: signing in, choosing a space and a view. The URL's fragment holds both choices.
 import { address, nodeUrl } from "./address.js";
-import { Api } from "./api.js";
-import { cluster, learnMembers } from "./cluster.js";
+import { Api, followNode } from "./api.js";
+import { cluster, followMembers } from "./cluster.js";
 import { documents } from "./documents.js";
 import { button, code, empty, form, h } from "./dom.js";
 import { causes } from "./events.js";
@@ -53,13 +53,23 @@ function readAddress(): URLSearchParams {
   return place;
 }
 
-/** The one space that a user's token is for. This only picks a first view: the node checks the token. */
-function spaceOf(token: string): string | undefined {
+/** These only pick a first view: the node checks the token. */
+function claimsOf(token: string): { space?: string; can?: unknown } {
   try {
-    return JSON.parse(atob((token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/"))).space;
+    return { ...JSON.parse(atob((token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/"))) };
   } catch {
-    return undefined;
+    return {};
   }
+}
+
+const spaceOf = (token: string) => claimsOf(token).space;
+
+function firstView(token: string): [string, View] {
+  const { space, can } = claimsOf(token);
+  const has = (right: string) => Array.isArray(can) && can.some((it) => `${it}`.split(":")[0] === right);
+  if (!space) return ["Spaces", spaces];
+  if (!has("operate") && has("read")) return ["Documents", documents];
+  return !has("operate") && has("deploy") ? ["Programs", programs] : ["Overview", overview];
 }
 
 function signIn() {
@@ -118,10 +128,11 @@ function render(): void {
   }
   const space = place.get("space") || spaceOf(token) || "";
   const wanted = VIEWS.find(([name]) => name.toLowerCase() === place.get("view"));
-  const [name, view] = wanted ?? (spaceOf(token) ? ["Overview", overview] : ["Spaces", spaces]);
+  const [name, view] = wanted ?? firstView(token);
   const [api, path] = [new Api(token, leaving.signal), `/v1/spaces/${space}`];
   if (name in SPACE_VIEWS && NAME.test(space) && !spaceOf(token)) void followTenant(api, path, render);
-  if (!spaceOf(token) && name !== "Cluster") void learnMembers(api);
+  if (!spaceOf(token) && name !== "Cluster") void followMembers(api);
+  void followNode(api);
   const panels =
     name in SPACE_VIEWS && !NAME.test(space)
       ? [empty(space ? `"${space}" is not the name of a space.` : "Type the name of a space to look at.")]

@@ -80,6 +80,7 @@ export class ListPanel<Item> {
   readonly panel: Panel;
   readonly pager = new Pager<Place>(() => this.panel.restart());
   #search = "";
+  #filter: Test<Item> | undefined;
 
   constructor(
     private readonly api: Api,
@@ -93,30 +94,55 @@ export class ListPanel<Item> {
     this.panel = new Panel(list.title, ...tools, box);
   }
 
+  /** Leaves out other items, as a search does. */
+  filter(test: Test<Item> | undefined): void {
+    this.#filter = test;
+    this.pager.restart();
+  }
+
+  /** `undefined` if all items are listed. */
+  async #test(): Promise<Test<Item> | undefined> {
+    const [filter, isFound] = [this.#filter, this.#search && (await this.list.finder(this.#search))];
+    return isFound ? (item) => isFound(item) && (filter?.(item) ?? true) : filter;
+  }
+
+  async #page(after: string, limit: number): Promise<{ read: Item[]; next: string | null }> {
+    const query = new URLSearchParams({ limit: `${limit}`, after });
+    const page = await this.api.get<Record<string, unknown>>(`${this.list.path}?${query}`);
+    return { read: page[this.list.field] as Item[], next: page.next === null ? null : `${page.next}` };
+  }
+
+  /** Something of each item on all of its pages. */
+  async all<Part>(partOf: (item: Item) => Part): Promise<{ parts: Part[]; search: string }> {
+    const [search, isFound, parts] = [this.#search, await this.#test(), [] as Part[]];
+    for (let after: string | null = ""; after !== null; ) {
+      const { read, next }: { read: Item[]; next: string | null } = await this.#page(after, LARGE_PAGE);
+      parts.push(...(isFound ? read.filter(isFound) : read).map(partOf));
+      after = next;
+    }
+    return { parts, search };
+  }
+
   async load(): Promise<Found<Item>> {
-    const { path, field, size, readsAhead, finder } = this.list;
-    const search = this.#search;
-    const limit = `${search || readsAhead ? LARGE_PAGE : size}`;
-    const first = this.pager.place ?? { after: "", skip: 0 };
-    const isFound = search && (await finder(search));
+    const { size, readsAhead } = this.list;
+    const [search, first] = [this.#search, this.pager.place ?? { after: "", skip: 0 }];
+    const isFound = await this.#test();
+    const limit = isFound || readsAhead ? LARGE_PAGE : size;
     const found: Found<Item> = { items: [], read: [], hasReadAll: false, next: first, search };
     for (
-      let pages = search ? PAGES_SEARCHED : 1;
+      let pages = isFound ? PAGES_SEARCHED : 1;
       pages > 0 && found.next && found.items.length < size;
       pages--
     ) {
       const { after, skip }: Place = found.next;
-      const page = await this.api.get<Record<string, unknown>>(
-        `${path}?${new URLSearchParams({ limit, after })}`,
-      );
-      const read = page[field] as Item[];
+      const { read, next } = await this.#page(after, limit);
       const matches = isFound ? read.filter(isFound) : read;
       const end: number = skip + size - found.items.length;
       found.items.push(...matches.slice(skip, end));
       if (readsAhead) found.read.push(...read);
-      found.hasReadAll = first.after === "" && page.next === null;
+      found.hasReadAll = first.after === "" && next === null;
       if (matches.length > end) found.next = { after, skip: end };
-      else found.next = page.next === null ? undefined : { after: `${page.next}`, skip: 0 };
+      else found.next = next === null ? undefined : { after: next, skip: 0 };
     }
     return found;
   }
@@ -125,6 +151,6 @@ export class ListPanel<Item> {
   nothing({ search, next }: Found<Item>, otherwise: string): string {
     if (next) return "No match so far. The next page searches on.";
     if (this.pager.place) return "No more.";
-    return search ? "No match." : otherwise;
+    return search || this.#filter ? "No match." : otherwise;
   }
 }

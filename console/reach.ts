@@ -13,8 +13,8 @@ let [failures, shown] = [0, ""];
 const knownNodes = (): string[] => JSON.parse(sessionStorage.getItem(NODES_KEY) ?? "[]");
 
 /** They are kept with the tab, so they are at hand once no node can be asked for them. */
-export function learnNodes(urls: string[]): void {
-  const others = [...urls, ...knownNodes()].filter((url) => /^https?:/.test(url) && url !== nodeUrl());
+export function learnNodes(urls: string[], earlier = knownNodes()): void {
+  const others = [...urls, ...earlier].filter((url) => /^https?:/.test(url) && url !== nodeUrl());
   sessionStorage.setItem(NODES_KEY, JSON.stringify([...new Set(others)].slice(0, MOST_OFFERED)));
 }
 
@@ -26,6 +26,11 @@ function show(state: string, draw: () => (Node | string)[]): void {
 export function noteAnswer(): void {
   failures = 0;
   show("", () => []);
+}
+
+/** The node has answered without a token, which says nothing of the one that it has refused. */
+export function noteLife(): void {
+  if (shown !== "refused") noteAnswer();
 }
 
 export function noteRefusedToken(): void {

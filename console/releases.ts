@@ -2,6 +2,7 @@
 import { address } from "./address.js";
 import type { Api } from "./api.js";
 import { badge, code, count, exactly, figures, folded, group, h, row, table, time } from "./dom.js";
+import { entriesOf } from "./json.js";
 import { polled } from "./view.js";
 
 type InForce = { release: number; percent: number };
@@ -19,14 +20,18 @@ const HEADINGS = ["Release", "In force for", "Spaces", "Failures", "Programs", "
 
 function drawPrefix({ prefix, inForce, secrets }: Prefix) {
   const link = h("a", { href: address("Releases", "", { prefix }) }, prefix ? exactly(prefix) : "All spaces");
-  return row(link, inForce.map((it) => `${it.release} (${it.percent}%)`).join(", "), secrets.join(", "));
+  return row(
+    link,
+    inForce.map((it) => `${it.release} (${it.percent}%)`).join(", ") || "none",
+    secrets.join(", "),
+  );
 }
 
 function drawRelease(
   prefix: string,
   { release, percent, spaces, patched, failures, programs, createdAt }: Release,
 ) {
-  const codes = Object.entries(programs).map(([name, hash]) => `${name}  ${hash.slice(0, 12)}`);
+  const codes = entriesOf(programs).map(([name, hash]) => `${name}  ${hash.slice(0, 12)}`);
   return row(
     `${release}`,
     percent > 0 && badge(`${percent}%`, "good"),

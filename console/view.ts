@@ -35,7 +35,9 @@ export class Panel {
 
   /** For a list with links or buttons, whose rows must not change places before a click. */
   showUnlessInUse<Data>(data: Data, draw: (data: Data) => Node): void {
-    const isInUse = this.#body.querySelector(":is(tr, article):is(:hover, :has(:focus-visible))") !== null;
+    // On a touch screen, whatever was last tapped stays hovered.
+    const hover = matchMedia("(hover: hover)").matches ? ":hover, " : "";
+    const isInUse = this.#body.querySelector(`:is(tr, article):is(${hover}:has(:focus-visible))`) !== null;
     this.#pause.textContent = isInUse ? "Paused while you are in the list" : "";
     this.#problem.textContent = "";
     if (!isInUse) this.show(data, draw);

@@ -34,6 +34,12 @@ test("it lists the feeds, and shows the changes of one as they come", async (t) 
   assert.deepEqual(documents, ["reset", "earlier", "<b>id</b>"]);
   await photograph(page, "feeds");
 
+  const full = cluster.client("t-full");
+  await full.commit({ set: Object.fromEntries(Array.from({ length: 80 }, (_, n) => [`n/${n}`, n])) });
+  await sees(page, title, "Only the newest 50");
+  await full.put("years", { 2024: 10, byId: { 17: "ada" } });
+  await sees(page, title, '{"2024":10,"byId":{"17":"ada"}}');
+
   const busy = cluster.client("t-busy");
   await Promise.all(Array.from({ length: 20 }, (_, n) => busy.put(`large/${n}`, "x".repeat(200_000))));
   await sees(page, title, "This is a sample");

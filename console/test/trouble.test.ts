@@ -86,6 +86,22 @@ test("it offers another node once its own has died, and a new sign-in for a toke
   assert.equal(await page.getByLabel("Connection").isVisible(), false);
 });
 
+test("a view that seldom asks notices its node's death too, and offers only nodes that run", async (t) => {
+  const { cluster } = await start(t);
+  const [own, dead, running] = cluster.nodes;
+  assert.ok(own && dead && running);
+  const page = await (await browse(t))(`${own.url}/console#view=ranking&token=${cluster.token}`);
+  const known = () => page.evaluate(() => sessionStorage.getItem("tidewell-nodes") ?? "");
+  await eventually("the nodes", async () => (await known()).includes(dead.url));
+  // Ranking's own requests can then tell it nothing.
+  await page.route(/v1\/usage/, () => {});
+  process.kill(dead.pid, "SIGKILL");
+  await eventually("the loss", async () => !(await known()).includes(dead.url));
+  process.kill(own.pid, "SIGKILL");
+  await page.getByLabel("Connection").getByRole("link").first().waitFor();
+  assert.deepEqual(await page.getByLabel("Connection").getByRole("link").allTextContents(), [running.url]);
+});
+
 test("the space with the most failures comes first among a hundred, and errors and traces are a click away", async (t) => {
   const names = Array.from({ length: 104 }, (_, n) => `a-${n}`);
   const { cluster, admin } = await start(t, ...names, "worst", "z");
@@ -129,4 +145,8 @@ test("the space with the most failures comes first among a hundred, and errors a
   );
   await sees(causes, "What it led to", /post z\/p\/go.*done.*took.*send worst\/p\/fail.*handler_threw/);
   await photograph(causes, "trace");
+  await causes.getByLabel("Event id").fill(hops[1]?.id ?? "");
+  await causes.keyboard.press("Enter");
+  await causes.waitForURL(/space=worst/);
+  await sees(causes, "Causes", "failed", id);
 });
