@@ -25,7 +25,9 @@ async function withFailures(t: TestContext, space: string, counts: Record<string
     }
   }
   const headers = { authorization: `Bearer ${cluster.token}` };
-  const listed = async () => (await (await fetch(`${url}/v1/spaces/${space}`, { headers })).json()).failures;
+  const listed = async () =>
+    (await (await fetch(`${url}/v1/spaces/${space}/failures?limit=1000`, { headers })).json()).failures
+      .length;
   const page = await (await browse(t))(`${url}/console#view=failures&space=${space}&token=${cluster.token}`);
   await sees(page, "Failures", "handler_threw");
   const questions: string[] = [];

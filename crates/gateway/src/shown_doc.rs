@@ -13,8 +13,7 @@ use crate::auth::{Claims, Right};
 
 const UNTOLD: &str =
     "the program has failed; a token with `operate`, or that may read the whole space, is told why";
-const UNTOLD_LOAD: &str =
-    "no copy can read something that this needs; a token with `operate`, or that may read the whole space, is told what";
+const UNTOLD_LOAD: &str = "no copy can read something that this needs; a token with `operate`, or that may read the whole space, is told what";
 
 /// How much a client is told of an error of a derived value, index or query, which may quote any document.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +45,9 @@ impl Disclosure {
         let message = match error.code {
             _ if self == Self::All => return error,
             ErrorCode::LoadFailed => UNTOLD_LOAD.into(),
-            _ if error.message.ends_with(NO_ROOM_TO_GROW) => format!("a derived value or index {NO_ROOM_TO_GROW}"),
+            _ if error.message.ends_with(NO_ROOM_TO_GROW) => {
+                format!("a derived value or index {NO_ROOM_TO_GROW}")
+            }
             _ => return error,
         };
         ApiError { message, ..error }

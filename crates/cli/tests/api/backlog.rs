@@ -58,11 +58,23 @@ fn a_failed_load_names_its_document_only_to_a_token_that_may_read_everything() {
     let space = Space::on(Arc::new(cluster), "invites");
     let look = "(ctx) => ctx.get('codes/' + ctx.get('private'))";
     space.put("private", json!("swordfish"));
-    space.send("POST /v1/faults", json!({ "kind": "load", "space": space.name, "prefix": "codes/", "mode": "fail" })).is(200);
-    space.deploy("p", &format!("derive: {{ look: {look} }}, query: {{ look: {look} }}, on: {{ look: {look} }}"));
+    space
+        .send(
+            "POST /v1/faults",
+            json!({ "kind": "load", "space": space.name, "prefix": "codes/", "mode": "fail" }),
+        )
+        .is(200);
+    space.deploy(
+        "p",
+        &format!("derive: {{ look: {look} }}, query: {{ look: {look} }}, on: {{ look: {look} }}"),
+    );
     for (rights, is_told) in [("read:@p/,query,post", false), ("read,query,post", true)] {
         let user = space.as_user("eve", rights);
-        let replies = [user.get("docs/@p/look"), user.send("POST programs/p/queries/look", "null"), user.post("look", "null")];
+        let replies = [
+            user.get("docs/@p/look"),
+            user.send("POST programs/p/queries/look", "null"),
+            user.post("look", "null"),
+        ];
         let watched = user.get("watch?id=@p/look");
         for said in replies.iter().chain([&watched]).map(|reply| format!("{reply:?}")) {
             assert_contains(&said, "load_failed");

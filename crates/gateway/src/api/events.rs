@@ -11,12 +11,12 @@ use bytes::Bytes;
 use hyper::StatusCode;
 use serde_json::json;
 use tidewell_model::event::EventStatus;
+use tidewell_model::limits::NO_ROOM_TO_GROW;
 use tidewell_model::program::check_open_to_clients;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::seniority::RequestTag;
 use tidewell_model::version::SIXTH;
-use tidewell_model::limits::NO_ROOM_TO_GROW;
-use tidewell_model::{EventErrorCode, ApiError, Cause, ErrorCode, Json, Millis, ShownCause, Text, limits};
+use tidewell_model::{ApiError, Cause, ErrorCode, EventErrorCode, Json, Millis, ShownCause, Text, limits};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::{Answer, Scope, name, ok};

@@ -10,10 +10,10 @@ use tidewell_model::{ApiError, Cause, ErrorCode, Name, Tenant, Text, limits};
 
 use super::{Answer, ok};
 use crate::Gateway;
-use crate::shown_doc::Disclosure;
 use crate::auth::Claims;
 use crate::calls::wrong_response;
 use crate::http::{Headers, bad_request, decode_path, query_params};
+use crate::shown_doc::Disclosure;
 
 /// A request about one space, with a token that is good for that space.
 pub struct Scope<'a> {
