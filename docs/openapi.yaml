@@ -336,7 +336,7 @@ paths:
                 expect: { type: object, additionalProperties: { $ref: "#/components/schemas/Count" }, description: Versions by id; 0 expects absence }
                 set: { type: object, description: Values by id }
                 delete: { type: array, items: { type: string } }
-                triggers: { enum: [run, skip], default: run }
+                triggers: { enum: [run, skip, refuse], default: run, description: With `refuse` it gets 412 if it could fire one }
       responses: { "200": { $ref: "#/components/responses/Committed" }, default: { $ref: "#/components/responses/Error" } }
 
   /v1/spaces/{space}/triggers:
@@ -347,7 +347,18 @@ paths:
       description: >-
         That is all of them if a program has one on a derived value. It needs the right `write` for each id.
       requestBody: { required: true, content: *ids }
-      responses: { "200": { description: Their ids, content: *ids }, default: { $ref: "#/components/responses/Error" } }
+      responses:
+        "200":
+          description: Their ids
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [ids]
+                properties:
+                  ids: { type: array, items: { type: string } }
+                  canRefuse: { type: boolean, description: Whether a commit takes `refuse`. That begins with version 7 }
+        default: { $ref: "#/components/responses/Error" }
 
   /v1/spaces/{space}/watch:
     parameters: [$ref: "#/components/parameters/space"]

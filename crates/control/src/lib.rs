@@ -30,7 +30,7 @@ mod versions;
 pub use atlas::{Atlas, AtlasError};
 pub use badge::{Allegiance, Badge, Objection};
 pub use census::Census;
-pub use controller::{Controller, OrderCounts, call_roll, redirect};
+pub use controller::{Controller, OrderCounts, call_roll, propose, redirect};
 pub use foreman::{Directive, Foreman, Step, order_to_split};
 pub use member::{Member, MemberAction, Seed};
 pub use pinned::Pinned;

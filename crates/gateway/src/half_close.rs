@@ -3,17 +3,41 @@
 //! That looks the same as a client that has left, whose long wait or watch must end. So hyper, which takes either for
 //! leaving, learns of the end only once the answer is written, or after a grace.
 
+use std::cell::Cell;
 use std::io::{IoSlice, Result};
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use tidewell_model::ApiError;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Sleep, sleep};
 
 /// Long enough for an answer that waits out a failover. A client that has left keeps its room for as long.
 const GRACE: Duration = Duration::from_secs(4);
+
+tokio::task_local! {
+    /// Whether the client of the connection that the task serves has ended its side.
+    static HAS_ENDED: Cell<bool>;
+}
+
+pub fn watching<F: Future>(connection: F) -> impl Future<Output = F::Output> {
+    HAS_ENDED.scope(Cell::new(false), connection)
+}
+
+/// For a change of the whole cluster that has no key. A client that has given up on it may have repeated it elsewhere, and
+/// made other changes since.
+pub async fn check_client_waits() -> std::result::Result<(), ApiError> {
+    // The connection reads on meanwhile, and so finds an end that has waited behind the request.
+    tokio::task::yield_now().await;
+    match HAS_ENDED.try_with(Cell::get) {
+        Ok(true) => {
+            Err(crate::calls::unavailable("keep both sides of the connection open until the answer has come"))
+        }
+        _ => Ok(()),
+    }
+}
 
 pub struct HalfClosing<'a, S> {
     stream: Pin<&'a mut S>,
@@ -47,6 +71,7 @@ impl<S: AsyncRead> AsyncRead for HalfClosing<'_, S> {
         let room = buffer.remaining();
         ready!(self.stream.as_mut().poll_read(cx, buffer))?;
         if buffer.remaining() == room && (self.is_write_blocked || self.is_answering.load(Relaxed)) {
+            _ = HAS_ENDED.try_with(|it| it.set(true));
             ready!(self.grace.get_or_insert_with(|| Box::pin(sleep(GRACE))).as_mut().poll(cx));
         }
         Poll::Ready(Ok(()))

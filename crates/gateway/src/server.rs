@@ -20,7 +20,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::counted::Counted;
 use crate::departure::Phase;
-use crate::half_close::HalfClosing;
+use crate::half_close::{self, HalfClosing};
 use crate::{Gateway, api, live, socket};
 
 const HEAD_BYTES: usize = 32 * 1024;
@@ -114,7 +114,7 @@ pub async fn converse(
     );
     let ended = tokio::select! {
         biased;
-        ended = &mut connection => ended,
+        ended = half_close::watching(&mut connection) => ended,
         () = gateway.departure.reaches(Phase::Ending) => {
             connection.as_mut().graceful_shutdown();
             connection.as_mut().await

@@ -10,8 +10,8 @@ pub use basics::backoff::backoff;
 pub use basics::{compressor, error, ids, json, limits, seniority, time};
 pub use protocol::{
     backup, bulk, caller, change_feed, cluster, cluster_history, delta, feed, following, load, message,
-    request, roster, routing, settings, subscription, succession, trace, traffic, usage, version, watch,
-    wave, wire,
+    request, roster, routing, settings, subscription, succession, trace, traffic, usage, used_keys, version,
+    watch, wave, wire,
 };
 pub use seams::{mark, near, prefetch, run, storage, trail};
 pub use space::{

@@ -4,6 +4,7 @@ use tidewell_model::era::Era;
 use tidewell_model::message::{CallId, ReadJob};
 use tidewell_model::request::{Refusal, Response};
 use tidewell_model::routing::Route;
+use tidewell_model::settings::Settings;
 use tidewell_model::storage::{ReadError, Txn};
 use tidewell_model::trace::{Detail, Notes};
 use tidewell_model::wire::LaneId;
@@ -118,6 +119,8 @@ pub enum Action {
     ReachEra(ShardId, Era),
     /// The output's `notes`, which the node is to keep.
     Keep(Notes),
+    /// To the control group, which takes them only if it still has their revision.
+    Propose(Box<Settings>),
 }
 
 impl Action {
@@ -131,7 +134,8 @@ impl Action {
             | Self::Http(_)
             | Self::ReportRollback(..)
             | Self::ReachEra(..)
-            | Self::Keep(_) => None,
+            | Self::Keep(_)
+            | Self::Propose(_) => None,
         }
     }
 }

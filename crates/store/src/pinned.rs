@@ -62,10 +62,11 @@ enum Kind {
     Rollout(tidewell_model::release::Rollout),
     Adopted(format::releases::Adopted),
     Kept(format::releases::Kept),
-    Answers(tidewell_model::settings::Answers),
+    Answers(tidewell_model::used_keys::Answers),
     Stints(format::releases::Stints),
     Layers(tidewell_model::layers::Layers),
     Lineage(tidewell_model::lineage::Lineage),
     LastRestore(format::restores::LastRestore),
     ChangeLogAuthors(crate::change_log::Authors),
+    UsedKeys(tidewell_model::used_keys::UsedKeys),
 }

@@ -51,3 +51,32 @@ impl Keyring {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewell_model::settings::SETTINGS_BYTES;
+
+    use super::*;
+
+    #[test]
+    fn settings_fit_their_limit_during_a_change_of_the_secret_if_and_only_if_they_did_before() {
+        let (one, both) = (Keyring::new(b"old", None), Keyring::new(b"new", None).accepting(Some(b"old")));
+        let with_prefix = |length: usize| {
+            let (mut settings, mut rollout) = (Settings::default(), Rollout::default());
+            for bytes in [1, 60, 4_000, 10_000, 300_000] {
+                let name = Name::new(&format!("s{bytes}")).unwrap();
+                rollout.secrets.insert(name, one.encrypt_for_prefix(&Secret("x".repeat(bytes))));
+            }
+            settings.set(&"p".repeat(length), Some(&rollout));
+            settings
+        };
+        let lengths = Vec::from_iter(0..SETTINGS_BYTES);
+        let too_long = lengths.partition_point(|&it| with_prefix(it).check_size().is_ok());
+        for (length, fits) in [(too_long - 1, true), (too_long, false)] {
+            let mut settings = with_prefix(length);
+            both.reencrypt(&mut settings);
+            assert!(settings != with_prefix(length));
+            assert_eq!(settings.check_size().is_ok(), fits);
+        }
+    }
+}

@@ -4,9 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::json;
 use serde_json::value::RawValue;
+use tidewell_model::bulk::Rest;
 use tidewell_model::{Name, UnixMs};
 use ureq::http::Method;
 
@@ -118,7 +120,8 @@ impl Failures {
             (Some(action), Some(prefix)) => self.clear_under(&client, action, prefix),
             (Some(action), None) if self.all => {
                 let totals = Totals::default();
-                self.clear(&client, action, self.space()?, &totals)
+                let space = self.space()?;
+                self.clear(&client, action, (space, last_listed(&client, space)?), &totals)
                     .with_context(|| format!("stopped after {} failures", totals.done.load(Relaxed)))?;
                 self.report(action, totals, None)
             }
@@ -131,10 +134,17 @@ impl Failures {
         self.space.as_ref().context("give --space or --prefix")
     }
 
-    fn clear(&self, client: &Client, action: Action, space: &Name, totals: &Totals) -> Result<()> {
+    /// Each step names the last failure that it may reach, so that a late one takes no later failure.
+    fn clear(
+        &self,
+        client: &Client,
+        action: Action,
+        (space, through): (&Name, u64),
+        totals: &Totals,
+    ) -> Result<()> {
         let (program, code) =
             (self.program.as_deref().unwrap_or_default(), self.code.as_deref().unwrap_or_default());
-        let (verb, mut next) = (action.words().0, Some(String::new()));
+        let (verb, mut next) = (action.words().0, Some(Rest { after: 0, through }.to_string()));
         while let Some(after) = next {
             let path =
                 format!("/v1/spaces/{space}/failures/{verb}?program={program}&code={code}&after={after}");
@@ -146,7 +156,6 @@ impl Failures {
         Ok(())
     }
 
-    /// A space that fails holds up no other, unless the token is at fault or no node answers.
     fn clear_under(&self, client: &Client, action: Action, prefix: &str) -> Result<()> {
         #[derive(Deserialize)]
         struct Listed {
@@ -160,32 +169,10 @@ impl Failures {
             spaces.extend((failures > 0 && !deleting).then_some(name));
             Ok(())
         })?;
-        let (totals, bar) = (Totals::default(), output::progress("Spaces:", Some(spaces.len())));
-        let (begun, finished, has_stopped) =
-            (AtomicUsize::new(0), AtomicUsize::new(0), AtomicBool::new(false));
-        let work = |client: Client| {
-            while let Some(space) =
-                spaces.get(begun.fetch_add(1, Relaxed)).filter(|_| !has_stopped.load(Relaxed))
-            {
-                match self.clear(&client, action, space, &totals) {
-                    Ok(()) => _ = finished.fetch_add(1, Relaxed),
-                    Err(error) => {
-                        bar.suspend(|| eprintln!("{space}: {}", output::printable(&format!("{error:#}"))));
-                        let is_general =
-                            error.downcast_ref().is_none_or(|it: &Refusal| it.code == "unauthorized");
-                        has_stopped.fetch_or(is_general, Relaxed);
-                    }
-                }
-                bar.inc(1);
-            }
-        };
-        std::thread::scope(|threads| {
-            for client in std::iter::repeat_n(client.clone(), SPACES_AT_ONCE) {
-                threads.spawn(|| work(client));
-            }
-        });
-        drop(bar);
-        let (finished, all) = (finished.into_inner(), spaces.len());
+        let (totals, all) = (Totals::default(), spaces.len());
+        let bounded = side_by_side(client, "Listing:", &spaces, |it| it, last_listed);
+        let clear = |client: &Client, &(space, last): &_| self.clear(client, action, (space, last), &totals);
+        let finished = side_by_side(client, "Spaces:", &bounded, |it| it.0, clear).len();
         self.report(action, totals, Some(finished))?;
         ensure!(finished == all, "{} of the {all} spaces with failures are not done", all - finished);
         Ok(())
@@ -265,6 +252,59 @@ impl Failures {
         }
         Ok(())
     }
+}
+
+/// Gives those that succeed. A space that fails holds up no other, unless the token is at fault or no node answers.
+fn side_by_side<'a, Job: Sync, T: Send>(
+    client: &Client,
+    label: &'static str,
+    jobs: &'a [Job],
+    space_of: impl Fn(&Job) -> &Name + Sync,
+    work: impl Fn(&Client, &Job) -> Result<T> + Sync,
+) -> Vec<(&'a Job, T)> {
+    let bar = output::progress(label, Some(jobs.len()));
+    let (begun, finished, has_stopped) =
+        (AtomicUsize::new(0), Mutex::new(Vec::new()), AtomicBool::new(false));
+    let take_jobs = |client: Client| {
+        while let Some(job) = jobs.get(begun.fetch_add(1, Relaxed)).filter(|_| !has_stopped.load(Relaxed)) {
+            match work(&client, job) {
+                Ok(result) => finished.lock().push((job, result)),
+                Err(error) => {
+                    bar.suspend(|| {
+                        eprintln!("{}: {}", space_of(job), output::printable(&format!("{error:#}")))
+                    });
+                    let is_general =
+                        error.downcast_ref().is_none_or(|it: &Refusal| it.code == "unauthorized");
+                    has_stopped.fetch_or(is_general, Relaxed);
+                }
+            }
+            bar.inc(1);
+        }
+    };
+    std::thread::scope(|threads| {
+        for client in std::iter::repeat_n(client.clone(), SPACES_AT_ONCE) {
+            threads.spawn(|| take_jobs(client));
+        }
+    });
+    finished.into_inner()
+}
+
+/// The number of a space's last failure, or 0. It is found by halving, since all pages may be far too much to read.
+fn last_listed(client: &Client, space: &Name) -> Result<u64> {
+    let has_any_after = |number: u64| {
+        let request =
+            Request::new(Method::GET, format!("/v1/spaces/{space}/failures?limit=1&after={number}"));
+        anyhow::Ok(!client.call(&request)?.parse::<Page>()?.failures.is_empty())
+    };
+    let (mut least, mut most) = (0, 0);
+    while has_any_after(most)? {
+        (least, most) = (most + 1, 2 * most + 1);
+    }
+    while least < most {
+        let middle = least.midpoint(most);
+        (least, most) = if has_any_after(middle)? { (middle + 1, most) } else { (least, middle) };
+    }
+    Ok(most)
 }
 
 fn concerns_one_failure(refusal: &Refusal) -> bool {

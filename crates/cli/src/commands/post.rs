@@ -71,7 +71,7 @@ impl Post {
         if let Some(file) = &self.events {
             let space = self.space.as_ref().context("--events needs --space")?;
             let from_line = self.from_line.unwrap_or(1);
-            return post_all(&self.connection, space, file, from_line, &key.to_string(), self.traceparent);
+            return post_all(&self.connection, space, file, from_line, &key, self.traceparent);
         }
         let address = address(self.address.as_deref().unwrap_or_default(), self.space.as_ref())?;
         let payload = input::json(&self.payload, "the payload", limits::PAYLOAD_BYTES)?;

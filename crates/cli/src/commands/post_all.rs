@@ -11,7 +11,7 @@ use tidewell_model::{Json, Name, Text, limits};
 use ureq::http::Method;
 
 use super::connection::Connection;
-use crate::client::{NoAnswer, Refusal, Request, is_refusal};
+use crate::client::{Key, NoAnswer, Refusal, Request, is_refusal};
 use crate::{input, interruption, output};
 
 /// Proxies often take no more than 1 MiB.
@@ -36,7 +36,7 @@ pub fn post_all(
     space: &Name,
     file: &Path,
     from_line: usize,
-    key: &str,
+    key: &Key,
     traceparent: Option<String>,
 ) -> Result<()> {
     let mut events = read(file)?;
@@ -48,7 +48,7 @@ pub fn post_all(
             let batch = first_batch(rest);
             let mut request = Request::new(Method::POST, format!("/v1/spaces/{space}/events"))
                 .body(format!(r#"{{"events":[{}]}}"#, batch.join(",")))
-                .key(format!("{key}/{from_line}/{done}").into());
+                .key(key.part(format!("{from_line}/{done}")));
             request.traceparent.clone_from(&traceparent);
             let tenant = || client.tenants.option_for(space);
             let reply = client.learn_tenant(&request).and_then(|()| {
@@ -75,14 +75,21 @@ fn first_batch(events: &[(usize, String)]) -> Vec<&str> {
     events.iter().take(limits::BATCH_EVENTS).take_while(fits).map(|(_, text)| &**text).collect()
 }
 
-fn repeat_advice(done: usize, key: &str, tenant: &str) -> String {
+fn repeat_advice(done: usize, key: &Key, tenant: &str) -> String {
     format!("stopped after {done} events; to go on safely, repeat with --key {key}{tenant}")
 }
 
 /// Names the refused event's line, and says how to go on with `rest` so that nothing is posted twice.
-fn stopped(mut error: Error, done: usize, rest: &[(usize, String)], key: &str, tenant: &str) -> Error {
+fn stopped(mut error: Error, done: usize, rest: &[(usize, String)], key: &Key, tenant: &str) -> Error {
     if is_refusal(&error, "wrong_tenant") {
         return error.context(format!("stopped after {done} events, since the space has another tenant"));
+    }
+    if is_refusal(&error, "key_expired") {
+        let line = rest[0].0;
+        return error.context(format!(
+            "it is too late to tell whether an earlier run has posted the events from line {line} on; to post them \
+             all, run it with --from-line {line}{tenant} and no --key"
+        ));
     }
     let is_final = !error.is::<NoAnswer>()
         && error.downcast_ref().is_some_and(|refusal: &Refusal| !refusal.may_have_taken_effect);

@@ -18,7 +18,7 @@ use crate::command_links::{address_of, command_at};
 use crate::requests::response;
 use crate::support::{BINARY, Space, assert_contains, stderr, stdout};
 
-fn read_request(stream: &TcpStream) -> (String, Vec<u8>) {
+pub fn read_request(stream: &TcpStream) -> (String, Vec<u8>) {
     let (mut stream, mut head, mut body) = (BufReader::new(stream), String::new(), Vec::new());
     while stream.read_line(&mut head).unwrap() > 2 {}
     let length = head.lines().find_map(|line| line.strip_prefix("content-length: "));

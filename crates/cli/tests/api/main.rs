@@ -36,6 +36,7 @@ mod hops;
 mod https;
 mod imported_files;
 mod indexes;
+mod late_copies;
 mod log_output;
 mod monitoring;
 mod neighbours;

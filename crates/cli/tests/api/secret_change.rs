@@ -72,6 +72,12 @@ fn status_leads_through_the_change_and_all_that_the_former_secret_opened_ends_wi
     let space = space_with_a_secret(cluster_that_may_reach(&server));
     let former = space.token(&["--space", "caller", "--user", "ada", "--can", "read"]);
     space.put("note", 1);
+    let set_replaced = |space: &Space| {
+        space
+            .send_with("PUT /v1/secrets/shared?prefix=call", &[("idempotency-key", "first")], r#""leaked""#)
+            .is(200)
+    };
+    set_replaced(&space);
     space.send("PUT /v1/secrets/shared?prefix=call", json!("for the prefix")).is(200);
 
     let space = restarted(space, &[0], BOTH);
@@ -82,6 +88,7 @@ fn status_leads_through_the_change_and_all_that_the_former_secret_opened_ends_wi
 
     let space = with_new_token(restarted(space, &[1, 2], BOTH));
     await_status(&space, "it is safe to withdraw one");
+    set_replaced(&space);
     let watches = [0, 1, 2].map(|node| space.with_token(&former).stream(node, "watch?id=note"));
 
     let space = restarted(space, &[0], ONLY_NEW);
@@ -91,6 +98,7 @@ fn status_leads_through_the_change_and_all_that_the_former_secret_opened_ends_wi
     let space = restarted(space, &[1, 2], ONLY_NEW);
     await_status(&space, "accepts no other");
     assert_secret_is_sent(&space, &server);
+    set_replaced(&space);
     space.run("call", json!({ "url": server.url(), "secret": "shared" }));
     eventually("the prefix's secret", || server.requests().pop().filter(|it| it.contains("for the prefix")));
     for watch in watches {

@@ -43,6 +43,11 @@ pub fn redirect(leader: Option<NodeId>) -> Message {
     ToMember::AskInstead(leader).into()
 }
 
+/// A change of the settings whose answer nobody awaits.
+pub fn propose(settings: tidewell_model::settings::Settings) -> Message {
+    ToController::Ask { number: u64::MAX, question: Question::Settings(Some(settings)) }.into()
+}
+
 /// Has the member of the store that sends it hear all others, and give the foreman a [`Census`].
 pub fn call_roll() -> Message {
     ToMember::CallRoll.into()

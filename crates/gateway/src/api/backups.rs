@@ -19,8 +19,8 @@ use tidewell_model::message::Issued;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::settings::{SETTINGS_BYTES, Settings};
 use tidewell_model::storage::HashRange;
-use tidewell_model::version::SEVENTH;
-use tidewell_model::{ApiError, SpaceHash, limits};
+use tidewell_model::version::{SEVENTH, SIXTH, Version, Versions};
+use tidewell_model::{ApiError, ErrorCode, SpaceHash, limits, used_keys};
 
 use super::all_shards::ask_all_shards;
 use super::snapshots::read_on;
@@ -55,9 +55,18 @@ pub async fn cut(gateway: &Gateway, claims: &Claims) -> Answer {
 /// The same, with the place of that state in each shard's log. It does not wait for the restore of a single space.
 pub async fn marked_cut(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) -> Answer {
     claims.require_admin()?;
-    let follower = decoded(body, "the request", CURSOR_BYTES).await?;
+    let request = body.read_bytes("the request", CURSOR_BYTES).await?;
+    // Release 0.6.0 names no version.
+    let (follower, newest) = postcard::from_bytes(&request)
+        .or_else(|_| postcard::from_bytes(&request).map(|follower| (follower, SIXTH)))
+        .map_err(|_| of_another_version("the request"))?;
+    check_follower_knows(gateway.backend.version(), newest)?;
     let pin = CutStep::PinAndMark(new_pin(), follower);
     let pinned = pin_all(gateway, pin, |restoring| !matches!(restoring, Restoring::PutBack(_))).await?;
+    if newest < Versions::OF_THIS_RELEASE.newest {
+        // Shards may have heard of `finalize` before this node.
+        check_follower_knows(super::cluster::ask_status(gateway).await?.version, newest)?;
+    }
     let marked = |(Part { range, era, .. }, response)| match response {
         Response::Marked(marked) => {
             let (pin, bookmark, copies) = *marked;
@@ -67,6 +76,17 @@ pub async fn marked_cut(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_
     };
     let (shards, now) = (pinned.into_iter().map(marked).collect::<Result<_, _>>()?, gateway.backend.now());
     encoded(&MarkedCut { shards, ended_at: now.wall, doubt: now.doubt })
+}
+
+/// A follower picks rows out of logs, and would leave out those of a version that it does not know. This refusal ends it.
+fn check_follower_knows(version: Version, newest: Version) -> Result<(), ApiError> {
+    if version <= newest {
+        return Ok(());
+    }
+    let message = format!(
+        "the cluster has version {version}, which this `backup --follow` does not know; start it again with the cluster's release"
+    );
+    Err(ApiError::new(ErrorCode::Forbidden, message))
 }
 
 /// Takes the step `pin` in every shard while all are held.
@@ -176,12 +196,13 @@ pub async fn begin_restore(gateway: &Gateway, claims: &Claims, body: &mut Upload
     Ok(ok(&occupancy_of(gateway, &try_join_all(steps).await?.concat())))
 }
 
-/// Takes the settings of a backup's cluster.
+/// Takes the settings of a backup's cluster. A later run or a late copy must not undo what has been changed since.
 pub async fn restore_settings(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) -> Answer {
     claims.require_admin()?;
-    let saved = decoded(body, "the settings", 2 * SETTINGS_BYTES).await?;
+    // They may hold each secret twice, and keys.
+    let saved: Settings = decoded(body, "the settings", 3 * SETTINGS_BYTES).await?;
     let take = |settings: &mut Settings| {
-        settings.take_all_from(&saved);
+        used_keys::restore_once(settings, &saved, super::change_feeds::digest(&saved));
         Ok(())
     };
     super::settings::change_all(gateway, take).await?;
@@ -272,6 +293,9 @@ async fn decoded<T: DeserializeOwned>(
     what: &str,
     limit: usize,
 ) -> Result<T, ApiError> {
-    postcard::from_bytes(&body.read_bytes(what, limit).await?)
-        .map_err(|_| bad_request(format!("{what} is not as this version of `tidewell` sends it")))
+    postcard::from_bytes(&body.read_bytes(what, limit).await?).map_err(|_| of_another_version(what))
+}
+
+fn of_another_version(what: &str) -> ApiError {
+    bad_request(format!("{what} is not as this version of `tidewell` sends it"))
 }

@@ -66,8 +66,8 @@ pub async fn put(
         return Err(bad_request("a feed keeps its changes for at least a second, and at most 366 days"));
     }
     let new_id = digest(&(gateway.calls.boot, gateway.backend.mono(), &name));
-    let once = settings::digest_of(headers, ("feed", &name, &prefix, keep_ms))?;
-    let added = settings::change_once(gateway, once, |all| {
+    let once = settings::claim_of(headers, ("feed", &name, &prefix, keep_ms))?;
+    let added = settings::change_once(gateway, once.as_ref(), |all| {
         let (id, keep) = match all.get::<ChangeFeed>(&name) {
             Some(old) if old.prefix == prefix => (old.id, old.keep),
             Some(old) => {
@@ -95,7 +95,8 @@ pub async fn put(
 pub async fn remove(gateway: &Gateway, claims: &Claims, headers: &Headers<'_>, encoded: &str) -> Answer {
     claims.require_admin()?;
     let name = name(encoded)?;
-    let removal = settings::change_once(gateway, settings::digest_of(headers, ("no feed", &name))?, |all| {
+    let once = settings::claim_of(headers, ("no feed", &name))?;
+    let removal = settings::change_once(gateway, once.as_ref(), |all| {
         let count = all.get::<ChangeFeed>(&name).is_some().into();
         all.set::<ChangeFeed>(&name, None);
         Ok(count)

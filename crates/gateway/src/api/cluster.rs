@@ -13,6 +13,7 @@ use super::{Answer, history_words, ok, secret_change};
 use crate::Gateway;
 use crate::auth::Claims;
 use crate::calls::{PATIENCE, unavailable, wrong_response};
+use crate::half_close::check_client_waits;
 use crate::http::{Upload, bad_request, page_limit, parse_object, parse_param, query_params};
 
 const BODY_BYTES: usize = 1 << 20;
@@ -158,6 +159,7 @@ pub async fn finalize(gateway: &Gateway, claims: &Claims) -> Answer {
 pub async fn retire(gateway: &Gateway, claims: &Claims, name: &str) -> Answer {
     claims.require_admin()?;
     let name = Name::new(name)?;
+    check_client_waits().await?;
     let (code, status) = match ask(gateway, Question::Retire(name.clone())).await? {
         cluster::Answer::Draining => (StatusCode::ACCEPTED, "draining"),
         cluster::Answer::Retired => (StatusCode::OK, "retired"),
@@ -202,6 +204,7 @@ fn names(texts: &[String]) -> Result<Vec<Name>, ApiError> {
 }
 
 async fn survey(gateway: &Gateway, question: Question) -> Answer {
+    check_client_waits().await?;
     let cluster::Answer::Stranded { groups, fenced } = ask(gateway, question).await? else {
         return Err(wrong_response());
     };

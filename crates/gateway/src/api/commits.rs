@@ -5,13 +5,14 @@ use serde_json::json;
 use serde_json::value::RawValue;
 use tidewell_model::caller::Call;
 use tidewell_model::request::{Commit, Expect, Request, Response};
+use tidewell_model::version::SEVENTH;
 use tidewell_model::{ApiError, DocId, ErrorCode, HashSet, Json, Seq, Text, limits};
 
 use super::reads::read_ids;
 use super::versions::{delete_if_present, with_etag, write_precondition};
 use super::{Answer, Scope, off_thread, ok};
 use crate::auth::Right;
-use crate::calls::wrong_response;
+use crate::calls::{unavailable, wrong_response};
 use crate::http::{Pairs, Upload, bad_request, parse_object};
 
 /// Larger bodies are parsed off the threads that serve connections.
@@ -39,6 +40,7 @@ enum Triggers {
     #[default]
     Run,
     Skip,
+    Refuse,
 }
 
 pub async fn put(scope: &Scope<'_>, id: Option<&str>, body: &mut Upload<'_>) -> Answer {
@@ -98,16 +100,22 @@ pub async fn triggers(scope: &Scope<'_>, body: &mut Upload<'_>) -> Answer {
     let Response::Triggers(ids) = calls.read(&scope.space, call, calls.deadline()).await? else {
         return Err(wrong_response());
     };
-    Ok(ok(&json!({ "ids": ids })))
+    Ok(ok(&json!({ "ids": ids, "canRefuse": scope.gateway.backend.version() >= SEVENTH })))
 }
 
 async fn send(
     scope: &Scope<'_>,
     key: Option<Text>,
-    expect: Expectations,
+    mut expect: Expectations,
     writes: Writes,
     triggers: Triggers,
 ) -> Result<Seq, ApiError> {
+    if triggers == Triggers::Refuse {
+        if scope.gateway.backend.version() < SEVENTH {
+            return Err(unavailable("this node has yet to hear that the upgrade has been finalized"));
+        }
+        expect.extend(writes.first().map(|(id, _)| (id.clone(), Expect::NoTrigger)));
+    }
     let user = scope.claims.user_name().clone();
     let skips_triggers = triggers == Triggers::Skip;
     let response = scope

@@ -1,5 +1,7 @@
 //! The identity providers whose tokens the cluster takes.
 
+use std::sync::Arc;
+
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tidewell_model::ids::excerpt;
@@ -66,7 +68,17 @@ pub async fn add(gateway: &Gateway, claims: &Claims, headers: &Headers<'_>, body
             "`audience` is empty, but only that tells your application's tokens from others'",
         ));
     }
-    let before = settings::current(gateway).await?.get::<Issuer>(url);
+    let (once, present) =
+        (settings::claim_of(headers, ("issuer", url, audience, &terms))?, settings::current(gateway).await?);
+    let answer = |stored: &Arc<Settings>| {
+        gateway.tokens.issuers.learn(stored);
+        let keys = stored.get::<Issuer>(url).map(|it| it.keys).unwrap_or_default();
+        Ok(ok(&show(gateway, (url, audience), &terms, &keys)))
+    };
+    if settings::first_answer(gateway, &present, once.as_ref()).await?.is_some() {
+        return answer(&present);
+    }
+    let before = present.get::<Issuer>(url);
     // The terms of a known provider can be changed while it is down.
     let (fetched, clock) = match discovery::fetch(&*gateway.backend, url).await {
         Err(cause) if before.is_none() => return Err(bad_request(cause)),
@@ -77,8 +89,7 @@ pub async fn add(gateway: &Gateway, claims: &Claims, headers: &Headers<'_>, body
         Ok(Published { keys, clock, .. }) => (Some(keys), clock),
     };
     let adoption = Adoption::now(&*gateway.backend, clock)?;
-    let once = settings::digest_of(headers, ("issuer", url, audience, &terms))?;
-    let (stored, _) = settings::change_once(gateway, once, |all| {
+    let (stored, _) = settings::change_once(gateway, once.as_ref(), |all| {
         keep_users_apart(all, url, &terms)?;
         let new = || Issuer { audiences: Default::default(), keys: Vec::new(), adoption };
         let mut issuer = all.get(url).unwrap_or_else(new);
@@ -96,9 +107,7 @@ pub async fn add(gateway: &Gateway, claims: &Claims, headers: &Headers<'_>, body
         Ok(0)
     })
     .await?;
-    gateway.tokens.issuers.learn(&stored);
-    let keys = stored.get::<Issuer>(url).map(|it| it.keys).unwrap_or_default();
-    Ok(ok(&show(gateway, (url, audience), &terms, &keys)))
+    answer(&stored)
 }
 
 /// Each provider chooses its users' names by itself.
@@ -119,8 +128,8 @@ pub async fn remove(gateway: &Gateway, claims: &Claims, headers: &Headers<'_>, q
     let [url, audience] = query_params(query, ["url", "audience"])?;
     let url = url.ok_or_else(|| bad_request("give the issuer's `url`"))?;
     let url = canonical(&url);
-    let once = settings::digest_of(headers, ("no issuer", url, &audience))?;
-    let (stored, removed) = settings::change_once(gateway, once, |all| {
+    let once = settings::claim_of(headers, ("no issuer", url, &audience))?;
+    let (stored, removed) = settings::change_once(gateway, once.as_ref(), |all| {
         let Some(mut issuer) = all.get::<Issuer>(url) else { return Ok(0) };
         let count = issuer.audiences.len();
         issuer.audiences.retain(|it, _| audience.as_ref().is_some_and(|only| only != it));

@@ -8,6 +8,7 @@ use tidewell_model::caller::Call;
 use tidewell_model::cluster::{Answer, Question};
 use tidewell_model::request::Response;
 use tidewell_model::settings::{Setting, Settings};
+use tidewell_model::used_keys::{Claim, date_of};
 use tidewell_model::{ApiError, ErrorCode};
 
 use super::all_shards::ask_all_shards;
@@ -16,6 +17,7 @@ use super::cluster::ask;
 use super::scope::idempotency_key;
 use crate::Gateway;
 use crate::calls::{unavailable, wrong_response};
+use crate::half_close::check_client_waits;
 use crate::http::Headers;
 
 /// How often a change is made anew because another came first.
@@ -45,26 +47,42 @@ pub async fn change<T: Setting>(
     change_all(gateway, |all| new(all.get(name)).map(|value| all.set(name, value.as_ref()))).await
 }
 
-/// Of the request's idempotency key, if it has one, with what it asks for.
-pub fn digest_of(headers: &Headers<'_>, wish: impl Serialize) -> Result<Option<u64>, ApiError> {
-    Ok(idempotency_key(headers)?.map(|key| digest(&(key, wish))))
+/// The request's idempotency key, if it has one. `wish` is what the client sent, and nothing that a node has made of it.
+pub fn claim_of(headers: &Headers<'_>, wish: impl Serialize) -> Result<Option<Claim>, ApiError> {
+    Ok(idempotency_key(headers)?.map(|key| Claim {
+        key: digest(&key),
+        request: digest(&(&key, wish)),
+        former_requests: Vec::new(),
+        made_at: date_of(&key),
+    }))
+}
+
+/// For a request that looks at something else before its change, which may be gone by the time of a repeat.
+pub async fn first_answer(
+    gateway: &Gateway,
+    settings: &Arc<Settings>,
+    claim: Option<&Claim>,
+) -> Result<Option<u64>, ApiError> {
+    let Some(answer) = claim.map_or(Ok(None), |it| it.first_answer(settings))? else { return Ok(None) };
+    // The first copy of the request may not have got as far as this.
+    tell_shards(gateway, settings).await.map(|()| Some(answer))
 }
 
 /// [`change_all`] for a client, whose request may come again after later changes. A repeat changes nothing, and gets the
 /// number that `edit` first gave.
 pub async fn change_once(
     gateway: &Gateway,
-    digest: Option<u64>,
+    claim: Option<&Claim>,
     mut edit: impl FnMut(&mut Settings) -> Result<u64, ApiError>,
 ) -> Result<(Arc<Settings>, u64), ApiError> {
-    let mut answer = 0;
-    let stored = change_all(gateway, |all| {
-        if let Some(first) = digest.and_then(|it| all.first_answer(it)) {
+    let (mut answer, backend) = (0, &gateway.backend);
+    let stored = store(gateway, claim.is_none(), |all| {
+        if let Some(first) = claim.map_or(Ok(None), |it| it.first_answer(all))? {
             answer = first;
             return Ok(());
         }
         answer = edit(all)?;
-        digest.into_iter().for_each(|it| all.keep_answer(it, answer));
+        claim.inspect(|it| it.keep_answer(all, answer, backend.version(), backend.now().wall));
         Ok(())
     });
     Ok((stored.await?, answer))
@@ -74,10 +92,23 @@ pub async fn change_once(
 /// After `Unavailable` the change may have been stored, and then reaches them all the same.
 pub async fn change_all(
     gateway: &Gateway,
+    edit: impl FnMut(&mut Settings) -> Result<(), ApiError>,
+) -> Result<Arc<Settings>, ApiError> {
+    store(gateway, false, edit).await
+}
+
+/// A proposal counts only at the revision that it was made from. So one whose client still waited after that was read
+/// undoes nothing that the client has done since.
+async fn store(
+    gateway: &Gateway,
+    needs_its_client: bool,
     mut edit: impl FnMut(&mut Settings) -> Result<(), ApiError>,
 ) -> Result<Arc<Settings>, ApiError> {
     let mut base = current(gateway).await?;
     for _ in 0..ATTEMPTS {
+        if needs_its_client {
+            check_client_waits().await?;
+        }
         let mut proposal = Settings::clone(&base);
         edit(&mut proposal)?;
         proposal.check_size()?;

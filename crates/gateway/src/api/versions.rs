@@ -17,6 +17,7 @@ fn holds(expect: Expect, version: Seq) -> bool {
     match expect {
         Expect::Version(expected) => expected == version,
         Expect::Present => version != 0,
+        Expect::NoTrigger => true,
     }
 }
 

@@ -443,6 +443,7 @@ impl World {
                 }
                 Action::ReportRollback(space, _) => self.rollbacks.push(space),
                 Action::Keep(_) => unreachable!("a lane makes these"),
+                Action::Propose(_) => unreachable!("no release is lost"),
                 Action::Http(_) => unreachable!("no program makes a request"),
                 Action::ReachEra(..) => unreachable!("no backup is restored"),
             }

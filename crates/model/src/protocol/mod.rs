@@ -22,6 +22,7 @@ pub mod succession;
 pub mod trace;
 pub mod traffic;
 pub mod usage;
+pub mod used_keys;
 pub mod version;
 pub mod watch;
 pub mod wave;

@@ -260,6 +260,8 @@ pub enum Expect {
     /// 0 expects absence.
     Version(Seq),
     Present,
+    /// Only in a commit, beside any of its ids: none of its changes can fire a trigger. From version 7.
+    NoTrigger,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,18 +9,18 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::release::Rollout;
 use crate::{ApiError, ErrorCode, Text, wire};
 
 /// Of all names and values together. Each change sends them all to every node.
 pub const SETTINGS_BYTES: usize = 1 << 20;
-/// A late copy of a request must not undo the changes that have followed it.
-const KEPT_ANSWERS: usize = 1_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Topic {
     Releases,
     Feeds,
     Issuers,
+    /// See [`crate::used_keys`].
     Answers,
     /// From version 7.
     Lineages,
@@ -29,14 +29,6 @@ pub enum Topic {
 /// What a topic has under each name. Its layout is stored, so its crate pins it.
 pub trait Setting: Serialize + DeserializeOwned {
     const TOPIC: Topic;
-}
-
-/// Those of the last changes that came with idempotency keys, oldest first, each under its request's digest.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Answers(Vec<(u64, u64)>);
-
-impl Setting for Answers {
-    const TOPIC: Topic = Topic::Answers;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,18 +94,6 @@ impl Settings {
         }
     }
 
-    pub fn first_answer(&self, digest: u64) -> Option<u64> {
-        self.get::<Answers>("")?.0.into_iter().find(|&(own, _)| own == digest).map(|(_, answer)| answer)
-    }
-
-    /// In a copy that is to be proposed.
-    pub fn keep_answer(&mut self, digest: u64, answer: u64) {
-        let Answers(mut all) = self.get("").unwrap_or_default();
-        all.push((digest, answer));
-        all.drain(..all.len().saturating_sub(KEPT_ANSWERS));
-        self.set("", Some(&Answers(all)));
-    }
-
     /// Takes all values of another cluster's, in a copy that is to be proposed.
     pub fn take_all_from(&mut self, other: &Self) {
         for (key, Entry { value, .. }) in &other.entries {
@@ -129,8 +109,11 @@ impl Settings {
         })
     }
 
+    /// Only what the operator has set counts, so that neither a key nor a change of the secret can make them too large.
     pub fn check_size(&self) -> Result<(), ApiError> {
-        let bytes: usize = self.entries.iter().map(|((_, name), entry)| name.len() + entry.value.len()).sum();
+        let counted = self.entries.iter().filter(|((topic, _), _)| *topic != Topic::Answers);
+        let bytes = counted.map(|((_, name), entry)| name.len() + entry.value.len()).sum::<usize>()
+            - self.all::<Rollout>().map(|(_, it)| it.bytes_of_second_copies()).sum::<usize>();
         if bytes <= SETTINGS_BYTES {
             return Ok(());
         }

@@ -88,6 +88,15 @@ pub fn roll_back(all: &mut Settings, version: Version, release: Arc<Release>) {
     change(all, version, &release.prefix.clone(), |rollout, _| rollout.begin(release, Share::ALL));
 }
 
+/// Puts the prefix's releases in force as they were in `earlier`, and leaves its secrets.
+pub fn go_back(all: &mut Settings, version: Version, prefix: &str, earlier: &Settings) {
+    let Rollout { base, trial, .. } = earlier.get(prefix).unwrap_or_default();
+    change(all, version, prefix, |rollout, lineage| {
+        (rollout.base, rollout.trial) = (base, trial);
+        lineage.left_out = earlier.get::<Lineage>(prefix).unwrap_or_default().left_out;
+    });
+}
+
 /// `last_number` is that of the prefix's newest release in the library.
 pub fn end(all: &mut Settings, version: Version, prefix: &str, last_number: u64) {
     let shorter = all.all::<Rollout>().filter(|(it, _)| it != prefix && prefix.starts_with(it.as_str()));

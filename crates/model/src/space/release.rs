@@ -120,9 +120,23 @@ impl Rollout {
             self.base.as_ref().is_none_or(|it| it.number != release.number).then_some((release, share));
     }
 
+    pub fn has_had_a_release(&self) -> bool {
+        self.rounds > 0
+    }
+
     /// The trial's first.
     pub fn releases(&self) -> impl Iterator<Item = &Arc<Release>> {
         self.trial.iter().map(|(release, _)| release).chain(&self.base)
+    }
+
+    /// While the cluster's secret is being changed, the store encrypts each secret twice. A row's second byte says so.
+    pub fn bytes_of_second_copies(&self) -> usize {
+        let with_its_length = |bytes: usize| bytes + 1 + bytes.ilog2() as usize / 7;
+        let surplus = |row: &Bytes| match &row[..] {
+            [_, 1, both @ ..] => with_its_length(row.len()) - with_its_length(row.len() - both.len() / 2),
+            _ => 0,
+        };
+        self.secrets.values().map(surplus).sum()
     }
 
     fn release_for(&self, space: &Name) -> Option<&Arc<Release>> {
@@ -202,6 +216,8 @@ pub enum ReleaseRequest {
     RehearseLeavingOut(Arc<Release>, LeftOut),
     /// `Own`. From version 7.
     Own(Name),
+    /// `EncryptedAndHashed`. From version 7.
+    EncryptAndHash(Secret),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -217,6 +233,8 @@ pub enum ReleaseAnswer {
     Tally(Tally, (SpaceHash, usize)),
     /// The settings that a space has given its program, if a release or project has deployed that.
     Own(Option<Vec<Field>>),
+    /// The hash is keyed by the cluster's secret. Those under its former secrets follow.
+    EncryptedAndHashed(Bytes, u64, Vec<u64>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

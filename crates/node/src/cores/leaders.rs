@@ -536,7 +536,11 @@ impl<S: View> Leaders<S> {
                         let applied = self.around.applied.clone().expect("a session begins with news");
                         self.loads.push((led.pending.freeze(job.space.space_hash(), applied), job));
                     }
-                    Action::Http(_) | Action::ReportRollback(..) | Action::ReachEra(..) | Action::Keep(_) => {
+                    Action::Http(_)
+                    | Action::ReportRollback(..)
+                    | Action::ReachEra(..)
+                    | Action::Keep(_)
+                    | Action::Propose(_) => {
                         unreachable!("these wait for their commit")
                     }
                 }

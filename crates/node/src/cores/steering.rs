@@ -6,6 +6,7 @@ use tidewell_control::{
 };
 use tidewell_model::cluster::{CONTROL_GROUP, MapChange};
 use tidewell_model::routing::{Route, Router};
+use tidewell_model::settings::Settings;
 use tidewell_model::storage::{HashRange, Txn};
 use tidewell_model::{Message, Millis, NodeId, ShardId, SpaceHash};
 use tidewell_replica::{CopyStatus, Engine, GroupStatus, Refused, Replicas, Role};
@@ -38,6 +39,8 @@ pub(super) struct Steering {
     /// `None` until this process has a map. Empty unless that was a new cluster's first.
     genesis: Option<MapChange>,
     router: Router,
+    /// The control group's members, by the map.
+    control: Vec<NodeId>,
     map_is_current_and_saved: bool,
     /// Whatever disk this process started with, the store has since made up for it.
     pub has_rejoined: bool,
@@ -63,6 +66,7 @@ impl Steering {
             roll_call: RollCall::default(),
             genesis,
             router,
+            control: Vec::new(),
             map_is_current_and_saved,
             has_rejoined,
             has_caught_up: false,
@@ -98,6 +102,7 @@ impl Steering {
         }
         if let Some(members) = &change.control {
             groups.note_mapped(CONTROL_GROUP, change.control_generation, members);
+            self.control = members.to_vec();
         }
         if change.is_current_and_saved {
             groups.note_map_is_current();
@@ -119,6 +124,12 @@ impl Steering {
     /// Where the map puts a hash.
     pub fn route_of(&self, hash: SpaceHash) -> Option<Route> {
         self.router.route(hash).cloned()
+    }
+
+    /// For a shard, which repeats it until it hears of later settings.
+    pub fn propose(&mut self, settings: Settings) {
+        let message = tidewell_control::propose(settings);
+        self.outgoing.extend(self.control.iter().map(|&member| (member, message.clone())));
     }
 
     /// Leadership of the control group has begun or ended.

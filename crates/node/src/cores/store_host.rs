@@ -675,6 +675,7 @@ impl<E: Engine> StoreHost<E> {
                     self.let_out(*order, layer.is_some_and(|(it, _)| self.is_on(it.session)))
                 }
                 Action::Keep(notes) => self.work.notes.push(notes),
+                Action::Propose(settings) => self.steering.propose(*settings),
                 Action::ReachEra(group, era) => _ = self.replicas.reach_era(group, era),
                 Action::ReportRollback(space, evidence) => {
                     tracing::error!(%space, "the space has been rolled back, and has lost acknowledged work: {evidence}");

@@ -133,6 +133,7 @@ entry_points! {
     Keys {
         pub fn has_used_key_of(write: &Request) -> Result<bool>;
         pub fn keep_refusal(claim: KeyClaim, error: ApiError) -> ApiError;
+        pub fn keyed_hashes(secret: &Secret) -> Result<(u64, Vec<u64>)>;
         pub(super) fn claim_of(
             user_and_key: (&Text, &Text), write: &Request, expect: Option<Expect>
         ) -> Result<KeyClaim>;
@@ -341,6 +342,7 @@ entry_points! {
         pub fn add_release(
             prefix: Text, programs: Programs, after: u64, in_use: Option<BTreeSet<u64>>, seen: Option<u64>
         ) -> Result<Arc<Release>>;
+        pub fn without_lost_releases(settings: &Settings) -> Result<Option<Settings>>;
         pub fn copy_settings(settings: &Settings) -> Result<()>;
         pub(super) fn plan_move() -> Result<Option<Move>>;
         pub(super) fn make_move(next: Move) -> Result<()>;

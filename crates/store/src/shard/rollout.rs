@@ -1,6 +1,7 @@
 //! Brings a lane's spaces to the releases that the settings name: those in use one after another, in spare time, and a new
 //! one with its first call. All that it keeps follows from the settings and the spaces' rows, so any leader can go on.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewell_model::hook::Delivery;
@@ -9,7 +10,7 @@ use tidewell_model::program::sender_name;
 use tidewell_model::release::{Release, ReleaseAnswer, Rollouts, Tally};
 use tidewell_model::request::{Request, Response};
 use tidewell_model::settings::Settings;
-use tidewell_model::{ApiError, HashMap, Millis, Name, Text, mark};
+use tidewell_model::{ApiError, CodeHash, HashMap, Millis, Name, Text, mark};
 
 use super::agenda::Agenda;
 use super::chores::RETRY_AFTER;
@@ -46,7 +47,9 @@ pub(super) struct RolloutState {
     has_news: bool,
     last_move_at: Millis,
     /// When the library's copy of the settings is next to be written, if it may be behind.
-    copy_at: Option<Millis>,
+    pub copy_at: Option<Millis>,
+    /// That of lost releases, and until when executors are to wait for their spaces to go back.
+    pub lost_code: BTreeMap<CodeHash, Millis>,
     pub has_secrets_to_reencrypt: bool,
 }
 
@@ -128,14 +131,6 @@ impl Shard {
         state.rollouts = new;
         let has_library = self.range.contains(library) && self.config.lane.has(library);
         state.copy_at = (has_library && settings.revision > 0).then_some(0);
-    }
-
-    pub(super) fn copy_settings_if_due(&mut self, context: &mut Context<'_>) {
-        if self.rollout.copy_at.is_some_and(|at| at <= context.now.mono) {
-            let settings = self.settings.clone();
-            let done = self.chore(context, &Name::library(), |edit| edit.programs().copy_settings(&settings));
-            self.rollout.copy_at = done.is_none().then_some(context.now.mono + RETRY_AFTER);
-        }
     }
 
     pub(super) fn line_up_for_releases(&mut self, now: Millis) {

@@ -126,3 +126,19 @@ fn a_mistyped_name_does_not_become_a_space() {
     world.pass(100);
     assert_eq!(crate::intake::listed(world), Ok(1));
 }
+
+#[test]
+fn a_batch_uses_its_own_key_even_if_all_its_events_are_known() {
+    in_every_mode(|world| {
+        world.install("a");
+        let first = world.ok("a", batch(None, &[Some("a"), Some("b")]));
+        for _ in 0..2 {
+            assert_eq!(world.ok("a", batch(Some("known"), &[Some("a"), Some("b")])), first);
+            world.ok("a", batch(Some("empty"), &[]));
+            for key in ["known", "empty"] {
+                assert_eq!(code_of(world.call("a", batch(Some(key), &[None]))), ErrorCode::KeyReused);
+            }
+            world.change_leader();
+        }
+    });
+}

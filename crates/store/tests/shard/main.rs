@@ -28,6 +28,7 @@ mod known_keys;
 mod layers;
 mod leases;
 mod loads;
+mod lost_releases;
 mod notes;
 mod old_doubts;
 mod periods;

@@ -142,6 +142,7 @@ pub struct World {
     /// All but the starts.
     pub http_orders: Vec<HttpOrder>,
     pub rollbacks: Vec<Name>,
+    pub proposals: Vec<tidewell_model::settings::Settings>,
     pub pushes: Vec<Push>,
     pub last_delay: Millis,
     pub read_errors: usize,
@@ -199,6 +200,7 @@ impl World {
             http: Vec::new(),
             http_orders: Vec::new(),
             rollbacks: Vec::new(),
+            proposals: Vec::new(),
             pushes: Vec::new(),
             last_delay: 0,
             read_errors: 0,
@@ -285,6 +287,7 @@ impl World {
                     HttpOrder::Start(job) => self.http.push(*job),
                     order => self.http_orders.push(order),
                 },
+                Action::Propose(settings) => self.proposals.push(*settings),
                 Action::Keep(_) => unreachable!("a lane makes these"),
                 Action::ReportRollback(space, _) => self.rollbacks.push(space),
                 Action::ReachEra(_, era) => self.route.generation = era.start(),

@@ -53,6 +53,9 @@ enum Triggers {
     Run,
     /// The file holds what the handlers made of them, as an export does. Needs the right `deploy`
     Skip,
+    /// The commit is refused if one would
+    #[value(skip)]
+    Refuse,
 }
 
 impl Import {
@@ -74,14 +77,18 @@ impl Import {
             let given = *client.tenants.given.get_or_insert(tenant);
             ensure!(given == tenant, "--resume is of the tenant {tenant}, so {}", nothing());
         }
-        if self.triggers.is_none() {
-            left.iter()
-                .try_for_each(|batch| self.check_fires_none(&client, &records[batch.records.clone()]))
-                .with_context(nothing)?;
-        }
+        let triggers = match self.triggers {
+            Some(given) => given,
+            None => left
+                .iter()
+                .try_fold(Triggers::Run, |_, batch| {
+                    self.check_fires_none(&client, &records[batch.records.clone()])
+                })
+                .with_context(nothing)?,
+        };
         let advice = |place: &Place| self.advice(&records, place.clone(), GO_ON);
         interruption::with_advice(advice, |note| {
-            self.write(&client, &records, left, note)?;
+            self.write(&client, &records, left, triggers, note)?;
             self.check_still_there(&client, &records[..sent])
                 .context("the rest of the file has been imported")
         })?;
@@ -105,6 +112,7 @@ impl Import {
         client: &Client,
         records: &[Record],
         mut left: VecDeque<Batch>,
+        triggers: Triggers,
         note: &dyn Fn(Place),
     ) -> Result<()> {
         let tenant = || client.tenants.of_space(&self.place.space);
@@ -127,7 +135,7 @@ impl Import {
         }
         while let Some(batch) = left.pop_front() {
             let Range { start, end } = batch.records;
-            let body = commit(&records[start..end], self.triggers.unwrap_or(Triggers::Run));
+            let body = commit(&records[start..end], triggers);
             let bytes = body.len();
             // Its triggers' events count too, and their size depends on what it replaces.
             let is_too_large = |error: &anyhow::Error| {
@@ -142,6 +150,11 @@ impl Import {
                     }
                     known = known.max(seq);
                     progress.set_position(end as u64);
+                }
+                Err(error) if is_refusal(&error, "version_mismatch") => {
+                    let aim = "to go on, choose `--triggers skip` or `--triggers run`; with that";
+                    let place = (Batch::new(start..end, None), known, tenant());
+                    return Err(error.context(self.advice(records, place, aim)));
                 }
                 Err(error) if is_too_large(&error) && batch.records.len() > 1 => {
                     left.push_front(Batch::new(start.midpoint(end)..end, self.resume.as_ref()));
@@ -226,9 +239,9 @@ impl Import {
 
     fn ask_about(&self, client: &Client, path: &str, records: &[&Record]) -> Result<Reply> {
         let ids: Vec<_> = records.iter().map(|record| &record.id).collect();
-        client.call(
-            &self.place.request(Method::POST, path).body(json!({ "ids": ids }).to_string()).repeatable(),
-        )
+        let request = self.place.request(Method::POST, path).body(json!({ "ids": ids }).to_string());
+        // A name that has been deleted shows its release's triggers only to its next tenant.
+        client.call(&request.repeatable().for_one_tenant_of(&self.place.space))
     }
 
     /// Their documents in order, or none if they may not be read, or not at once.
@@ -241,21 +254,26 @@ impl Import {
         }
     }
 
-    fn check_fires_none(&self, client: &Client, batch: &[Record]) -> Result<()> {
+    /// A program may get a trigger afterwards, so it tells what the commits are to do about that.
+    fn check_fires_none(&self, client: &Client, batch: &[Record]) -> Result<Triggers> {
         #[derive(Deserialize)]
+        #[serde(rename_all = "camelCase")]
         struct Watched {
             ids: HashSet<DocId>,
+            #[serde(default)]
+            can_refuse: bool,
         }
         let mut records: Vec<_> = batch.iter().collect();
-        let Watched { ids } = self.ask_about(client, "triggers", &records)?.parse()?;
+        let Watched { ids, can_refuse } = self.ask_about(client, "triggers", &records)?.parse()?;
+        let later = if can_refuse { Triggers::Refuse } else { Triggers::Run };
         records.retain(|record| ids.contains(&record.id));
         if records.is_empty() {
-            return Ok(());
+            return Ok(later);
         }
         // A document that is written as it is fires nothing. One that cannot be compared counts as changed.
         let mut stored = self.stored(client, &records)?.into_iter();
         match records.iter().find(|record| !stored.next().is_some_and(|doc| holds(&doc, record))) {
-            None => Ok(()),
+            None => Ok(later),
             Some(Record { line, id, .. }) => bail!(
                 "line {line}: writing {id:?} can fire an onChange handler. Add `--triggers skip` if the file holds \
                  the handlers' results already, as an export does, or `--triggers run` if they are to see it"

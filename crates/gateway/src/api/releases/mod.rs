@@ -10,6 +10,7 @@ mod progress;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::json;
 use tidewell_model::lineage;
@@ -17,15 +18,16 @@ use tidewell_model::program::Code;
 use tidewell_model::release::{
     CODE_WAS_SWEPT, KEPT_RELEASES, Release, ReleaseAnswer, ReleaseRequest, Rollout, Share, parse_prefix,
 };
-use tidewell_model::request::{Request, Response};
+use tidewell_model::request::{Request, Response, Secret};
 use tidewell_model::settings::Settings;
+use tidewell_model::used_keys::Claim;
 use tidewell_model::version::SEVENTH;
 use tidewell_model::{ApiError, CodeHash, ErrorCode, Name, Text};
 
 use self::entries::{Entry, draft_of};
 pub use self::preview::show_stranded;
 pub use self::progress::{list, prefixes};
-use super::settings::digest_of;
+use super::settings::{claim_of, first_answer};
 use super::{Answer, name, ok, project, secrets, settings};
 use crate::Gateway;
 use crate::auth::Claims;
@@ -102,8 +104,9 @@ pub async fn deploy(
     let text = body.read("the release", project::BODY_BYTES).await?;
     let NewRelease { prefix, programs, percent, dry_run, after } = parse_object(&text)?;
     let (prefix, share) = (parse_prefix(&prefix)?, percent.map_or(Ok(Share::ALL), Share::of_percent)?);
-    let digest = digest_of(headers, ("release", &text[..]))?;
-    if let Some(number) = first_answer(gateway, &*settings::current(gateway).await?, digest).await? {
+    let claim = claim_of(headers, ("release", &text[..]))?.filter(|_| !dry_run);
+    let claim = claim.as_ref();
+    if let Some(number) = first_answer(gateway, &settings::current(gateway).await?, claim).await? {
         return answer_in_force(&prefix, number, share);
     }
     let (draft, codes) = match project::compile_all(gateway, None, programs).await? {
@@ -113,7 +116,7 @@ pub async fn deploy(
     for _ in 0..PLANS {
         // In this order, so that a copy which finds its release in the library also finds its key, if that is in force.
         let (last, settings) = (last_number(gateway, &prefix).await?, settings::current(gateway).await?);
-        if let Some(number) = first_answer(gateway, &settings, digest).await? {
+        if let Some(number) = first_answer(gateway, &settings, claim).await? {
             return answer_in_force(&prefix, number, share);
         }
         let release = draft.planned_from(&settings);
@@ -129,7 +132,7 @@ pub async fn deploy(
             let rollout = settings.get(&prefix).unwrap_or_default();
             let add = || add_to_library(gateway, &codes, &release, &rollout, last);
             let added = gateway.calls.outwait(CODE_WAS_SWEPT, add).await?;
-            settings::change_once(gateway, digest, |all| {
+            settings::change_once(gateway, claim, |all| {
                 draft.begin(all, gateway.backend.version(), added.clone())
             })
             .await
@@ -140,16 +143,6 @@ pub async fn deploy(
         }
     }
     Err(unavailable("the prefix's releases keep being changed by others"))
-}
-
-/// The first copy of the request may not have got as far as telling the shards.
-async fn first_answer(
-    gateway: &Gateway,
-    settings: &Settings,
-    digest: Option<u64>,
-) -> Result<Option<u64>, ApiError> {
-    let Some(number) = digest.and_then(|it| settings.first_answer(it)) else { return Ok(None) };
-    settings::change_all(gateway, |_| Ok(())).await.map(|_| Some(number))
 }
 
 /// Of the prefix's releases in the library, or 0.
@@ -202,17 +195,17 @@ async fn numbers_in_use(
     Ok((tally.unread == 0).then(|| taken.chain(in_force).collect()))
 }
 
-/// For a change of a prefix's secrets. It does nothing if the digest is known.
+/// For a change of a prefix's secrets. It does nothing if the key is known.
 async fn amend(
     gateway: &Gateway,
-    (prefix, digest): (&str, Option<u64>),
+    (prefix, claim): (&str, Option<Claim>),
     edit: impl Fn(&mut Rollout),
 ) -> Answer {
     let amend = |all: &mut Settings| {
         lineage::change(all, gateway.backend.version(), prefix, |rollout, _| edit(rollout));
         Ok(0)
     };
-    settings::change_once(gateway, digest, amend).await?;
+    settings::change_once(gateway, claim.as_ref(), amend).await?;
     Ok(ok(&json!({ "prefix": prefix })))
 }
 
@@ -231,6 +224,10 @@ pub async fn roll_back(
         parse_object(&body.read("the request", SMALL_BODY_BYTES).await?)?;
     let prefix = parse_prefix(&prefix)?;
     let settings = settings::current(gateway).await?;
+    let claim = claim_of(headers, ("rollback", &prefix, to))?.filter(|_| !dry_run);
+    if let Some(number) = first_answer(gateway, &settings, claim.as_ref()).await? {
+        return answer_in_force(&prefix, number, Share::ALL);
+    }
     let rollout = settings.get::<Rollout>(&prefix).unwrap_or_default();
     // After a long line of trials, the release of all other spaces may be older than those that are kept.
     let release = match rollout.releases().find(|it| it.number == to) {
@@ -246,8 +243,7 @@ pub async fn roll_back(
         begin(&mut proposal)?;
         return preview::of(gateway, [&settings, &proposal], &prefix, after).await;
     }
-    let digest = digest_of(headers, ("rollback", &prefix, to))?;
-    answer_in_force(&prefix, settings::change_once(gateway, digest, begin).await?.1, Share::ALL)
+    answer_in_force(&prefix, settings::change_once(gateway, claim.as_ref(), begin).await?.1, Share::ALL)
 }
 
 /// Its spaces keep the programs that they have, until the next release that covers them.
@@ -262,7 +258,7 @@ pub async fn end(gateway: &Gateway, claims: &Claims, headers: &Headers<'_>, quer
         lineage::end(all, gateway.backend.version(), &prefix, last);
         Ok(0)
     };
-    settings::change_once(gateway, digest_of(headers, ("end", &prefix))?, end).await?;
+    settings::change_once(gateway, claim_of(headers, ("end", &prefix))?.as_ref(), end).await?;
     Ok(ok(&json!({ "prefix": prefix })))
 }
 
@@ -277,15 +273,33 @@ pub async fn put_secret(
     claims.require_admin()?;
     let (name, prefix, value) = (name(secret)?, prefix_in(query)?, secrets::read_value(body).await?);
     value.check_size()?;
-    // It refuses clearly before the upgrade has been finalized.
-    settings::current(gateway).await?;
-    let ReleaseAnswer::Encrypted(row) = ask_library(gateway, ReleaseRequest::Encrypt(value)).await? else {
-        return Err(wrong_response());
+    let (row, claim) = encrypt(gateway, headers, (&prefix, &name), value).await?;
+    amend(gateway, (&prefix, claim), |rollout| drop(rollout.secrets.insert(name.clone(), row.clone()))).await
+}
+
+/// The key stands for a keyed hash of the value, so that no disk can test guesses at it.
+async fn encrypt(
+    gateway: &Gateway,
+    headers: &Headers<'_>,
+    (prefix, name): (&Text, &Name),
+    value: Secret,
+) -> Result<(Bytes, Option<Claim>), ApiError> {
+    let request = match gateway.backend.version() {
+        ..SEVENTH => ReleaseRequest::Encrypt(value),
+        _ => ReleaseRequest::EncryptAndHash(value),
     };
-    amend(gateway, (&prefix, digest_of(headers, ("secret", &prefix, &name, &row))?), |rollout| {
-        drop(rollout.secrets.insert(name.clone(), row.clone()))
-    })
-    .await
+    let (row, hashes) = match ask_library(gateway, request).await? {
+        ReleaseAnswer::Encrypted(row) => (row, Vec::new()),
+        ReleaseAnswer::EncryptedAndHashed(row, hash, former) => (row, [vec![hash], former].concat()),
+        _ => return Err(wrong_response()),
+    };
+    let by_hash = hashes.iter().map(|hash| claim_of(headers, ("hashed secret", prefix, name, hash)));
+    // Version 6 goes by the encrypted row, which changes with the cluster's secret.
+    let all = by_hash.chain([claim_of(headers, ("secret", prefix, name, &row))]);
+    let mut all = all.collect::<Result<Vec<_>, _>>()?.into_iter().flatten();
+    let claim =
+        all.next().map(|first| Claim { former_requests: all.map(|it| it.request).collect(), ..first });
+    Ok((row, claim))
 }
 
 pub async fn delete_secret(
@@ -297,7 +311,7 @@ pub async fn delete_secret(
 ) -> Answer {
     claims.require_admin()?;
     let (name, prefix) = (name(secret)?, prefix_in(query)?);
-    amend(gateway, (&prefix, digest_of(headers, ("no secret", &prefix, &name))?), |rollout| {
+    amend(gateway, (&prefix, claim_of(headers, ("no secret", &prefix, &name))?), |rollout| {
         drop(rollout.secrets.remove(&name))
     })
     .await

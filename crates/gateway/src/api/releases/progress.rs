@@ -52,7 +52,7 @@ pub async fn prefixes(gateway: &Gateway, claims: &Claims) -> Answer {
             .map(|it| json!({ "release": it.number, "percent": percent(percent_of(&rollout, it.number)) }));
         json!({ "prefix": prefix, "inForce": Vec::from_iter(in_force), "secrets": Vec::from_iter(rollout.secrets.keys()) })
     };
-    let has_something = |(_, it): &(Text, Rollout)| it.releases().next().is_some() || !it.secrets.is_empty();
+    let has_something = |(_, it): &(Text, Rollout)| it.has_had_a_release() || !it.secrets.is_empty();
     let all = Vec::from_iter(settings::current(gateway).await?.all().filter(has_something).map(show));
     Ok(ok(&json!({ "prefixes": all })))
 }

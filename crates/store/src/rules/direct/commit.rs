@@ -8,7 +8,7 @@ use super::guarded::miss;
 use super::triggers::Firings;
 use crate::format::rows::DOCS;
 use crate::part;
-use crate::problem::{Problem, Result};
+use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::events::idempotency::KeyClaim;
 use crate::rules::{Edit, Growth};
 
@@ -32,7 +32,7 @@ impl Edit<'_, part::Commits> {
         for id in expect.iter().map(|(id, _)| id).chain(writes.iter().map(|(id, _)| id)) {
             DocId::writable(id).map_err(Problem::Refused)?;
         }
-        if let Some(message) = self.first_mismatch(&expect)? {
+        if let Some(message) = self.first_mismatch(&expect, &writes)? {
             self.keys().remember_answer(claim, Err(message.clone()));
             return Ok(Err(ApiError::new(ErrorCode::VersionMismatch, message)));
         }
@@ -77,8 +77,29 @@ impl Edit<'_, part::Commits> {
         self.quota().check_room_for(Growth::Answer(if is_all_cost { KEY_ROW_BYTES } else { 0 }))
     }
 
-    fn first_mismatch(&self, expect: &[(DocId, Expect)]) -> Result<Option<String>> {
+    /// A document that is written as it is fires nothing.
+    fn first_to_fire(&mut self, writes: &[(DocId, Option<Json>)]) -> Result<Option<DocId>> {
+        for (id, value) in writes {
+            if !self.triggers().with_triggers(vec![id.clone()])?.is_empty()
+                && absent_if_malformed(self.stored.get(&DOCS, id))?.and_then(|doc| doc.value.ok()) != *value
+            {
+                return Ok(Some(id.clone()));
+            }
+        }
+        Ok(None)
+    }
+
+    fn first_mismatch(
+        &mut self,
+        expect: &[(DocId, Expect)],
+        writes: &[(DocId, Option<Json>)],
+    ) -> Result<Option<String>> {
         for (id, expected) in expect {
+            if *expected == Expect::NoTrigger
+                && let Some(id) = self.first_to_fire(writes)?
+            {
+                return Ok(Some(format!("writing {id:?} can fire an onChange handler")));
+            }
             let version = self.stored.get(&DOCS, id)?.map_or(0, |doc| doc.version);
             if let Some(miss) = miss(*expected, version) {
                 return Ok(Some(format!("the document {id:?} {miss}")));

@@ -82,6 +82,14 @@ impl Edit<'_, part::Keys> {
         Ok(claim)
     }
 
+    /// Under the cluster's secret, and under all that the space has known it to have.
+    pub fn keyed_hashes(&mut self, secret: &Secret) -> Result<(u64, Vec<u64>)> {
+        self.keep_fingerprint_keys()?;
+        let hash = |key: &blake3::Hash| keyed(key, secret.0.as_bytes());
+        let former = self.kept_fingerprint_keys()?.1.iter().map(hash).collect();
+        Ok((hash(&self.setting.keyring.fingerprint_keys()[0]), former))
+    }
+
     /// Whether it is that of `bytes`, under any secret that the cluster has had.
     pub(in crate::rules) fn is_keyed_hash(&mut self, hash: u64, bytes: &[u8]) -> Result<bool> {
         let mut keys = self.kept_fingerprint_keys()?.1;

@@ -114,7 +114,7 @@ impl Edit<'_, part::Commits> {
 /// How a thing at this version misses an expectation, as the rest of a sentence. Version 0 is absence.
 pub(super) fn miss(expect: Expect, version: Seq) -> Option<String> {
     Some(match (expect, version) {
-        (Expect::Present, 1..) => return None,
+        (Expect::Present, 1..) | (Expect::NoTrigger, _) => return None,
         (_, UNKNOWN_VERSION) => "exists".into(),
         (Expect::Version(wanted), _) if wanted == version => return None,
         (_, 0) => "does not exist".into(),

@@ -20,6 +20,7 @@ mod gaps;
 mod guarded;
 mod inspection;
 mod library;
+mod lost_releases;
 pub(super) mod merges;
 mod notes;
 mod previous;

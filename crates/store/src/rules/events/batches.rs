@@ -87,10 +87,9 @@ impl Edit<'_, part::Posts> {
                 }
             });
         }
-        if let Some(seq) = first {
-            let answer = FirstAnswer::Posted(seq, self.setting.leadership);
-            self.keys().keep_first_answer(claim, answer);
-        }
+        // Also if all its events were known, since their keys expire sooner. No event has the seq 0.
+        let answer = FirstAnswer::Posted(first.unwrap_or(0), self.setting.leadership);
+        self.keys().keep_first_answer(claim, answer);
         Ok(Ok(places))
     }
 

@@ -7,7 +7,7 @@ use serde::Serialize;
 use smallvec::SmallVec;
 use tidewell_model::bulk::Batch;
 use tidewell_model::request::{Commit, Expect, Guard, Request};
-use tidewell_model::{ErrorCode, Json, Millis, Seq, Text, UnixMs};
+use tidewell_model::{ErrorCode, Json, Millis, Seq, Text, UnixMs, used_keys};
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -71,9 +71,11 @@ impl KeyClaim {
         }
         let key = key.as_ref()?;
         let kind = if *skips_triggers { "commit without triggers" } else { "commit" };
-        let expect = Vec::from_iter(expect.iter().map(|(id, expect)| match *expect {
-            Expect::Version(seq) => (id.as_str(), Expected::Version(seq)),
-            Expect::Present => (id.as_str(), Expected::Present),
+        let expect = Vec::from_iter(expect.iter().filter_map(|(id, expect)| match *expect {
+            Expect::Version(seq) => Some((id.as_str(), Expected::Version(seq))),
+            Expect::Present => Some((id.as_str(), Expected::Present)),
+            // An import that has stopped may go on under the same key with leave to fire them.
+            Expect::NoTrigger => None,
         }));
         let writes =
             writes.iter().map(|(id, value)| (id.as_str(), value.as_ref().map(|it| Raw(it.as_bytes()))));
@@ -93,18 +95,12 @@ impl KeyClaim {
         both.extend_from_slice(user.as_bytes());
         both.extend_from_slice(key.as_bytes());
         let digest = *blake3::hash(&both).as_bytes().first_chunk().expect("a hash has 32 bytes");
-        Self { user: user.clone(), key: key.clone(), digest, fingerprint, made_at: uuid_v7_time(key) }
+        Self { user: user.clone(), key: key.clone(), digest, fingerprint, made_at: used_keys::date_of(key) }
     }
 }
 
 pub(super) fn key_reused() -> Problem {
-    Problem::refused(ErrorCode::KeyReused, "this idempotency key has been used for a different request")
-}
-
-fn uuid_v7_time(key: &str) -> Option<UnixMs> {
-    let uuid = Uuid::try_parse(key).ok().filter(|uuid| uuid.get_variant() == uuid::Variant::RFC4122)?;
-    // Any 32 hex digits parse, but only the hyphenated form was surely meant as a UUID.
-    (key.contains('-') && uuid.get_version_num() == 7).then(|| (uuid.as_u128() >> 80) as UnixMs)
+    Problem::Refused(used_keys::key_reused())
 }
 
 impl<P> Edit<'_, P> {

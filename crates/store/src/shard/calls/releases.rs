@@ -22,6 +22,7 @@ impl Shard {
         let answer = match request {
             ReleaseRequest::Shelve(code) => {
                 self.edit(call.context, call.space, |edit| edit.programs().shelve(&code))?;
+                self.rollout.lost_code.remove(&code.hash);
                 ReleaseAnswer::Done
             }
             ReleaseRequest::Add { prefix, programs, after, in_use } => {
@@ -41,6 +42,23 @@ impl Shard {
             }
             ReleaseRequest::Encrypt(secret) => {
                 ReleaseAnswer::Encrypted(self.config.keyring.encrypt_for_prefix(&secret))
+            }
+            ReleaseRequest::EncryptAndHash(secret) => {
+                let (hash, former) = self.edit(call.context, call.space, |edit| {
+                    edit.quota().waive();
+                    edit.keys().keyed_hashes(&secret)
+                })?;
+                ReleaseAnswer::EncryptedAndHashed(
+                    self.config.keyring.encrypt_for_prefix(&secret),
+                    hash,
+                    former,
+                )
+            }
+            ReleaseRequest::Code(hash)
+                if self.rollout.lost_code.get(&hash).is_some_and(|&until| call.context.now.mono < until) =>
+            {
+                let message = "the release has been lost, and its spaces are going back to the one before";
+                return Err(Problem::refused(ErrorCode::Unavailable, message));
             }
             ReleaseRequest::Rehearse(release) => {
                 self.rehearse(call, |edit| edit.programs().rehearse_adoption(release, None))?;

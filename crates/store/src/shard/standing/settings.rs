@@ -4,17 +4,22 @@
 
 use std::sync::Arc;
 
-use tidewell_model::SpaceHash;
+use tidewell_model::release::Rollouts;
 use tidewell_model::request::{Refusal, Response};
 use tidewell_model::settings::Settings;
 use tidewell_model::storage::{ReadError, Scan, Table, View};
 use tidewell_model::version::SIXTH;
+use tidewell_model::{Millis, Name, SpaceHash};
 
 use super::beginnings;
-use crate::Context;
 use crate::context::Asker;
 use crate::format::{Row, decode, decode_start, encode_at};
 use crate::shard::Shard;
+use crate::shard::chores::RETRY_AFTER;
+use crate::{Action, Context};
+
+/// For so long an event waits for its space to leave a lost release, before it fails.
+const GOING_BACK_TAKES: Millis = 60_000;
 
 impl Row for Settings {}
 
@@ -67,6 +72,30 @@ impl Shard {
     pub(in crate::shard) fn on_new_settings(&mut self) {
         self.recorder.take_settings(&self.settings);
         self.note_rollouts(&self.settings.clone());
+    }
+
+    /// Into the library, once they name no release that it has lost.
+    pub(in crate::shard) fn copy_settings_if_due(&mut self, context: &mut Context<'_>) {
+        let (now, settings) = (context.now.mono, self.settings.clone());
+        if self.rollout.copy_at.is_none_or(|at| at > now) {
+            return;
+        }
+        let outcome = self.chore(context, &Name::library(), |edit| {
+            match edit.programs().without_lost_releases(&settings)? {
+                None => edit.programs().copy_settings(&settings).map(|()| None),
+                proposal => Ok(proposal),
+            }
+        });
+        self.rollout.copy_at = (outcome != Some(None)).then_some(now + RETRY_AFTER);
+        if let Some(proposal) = outcome.flatten() {
+            let lost = &self.rollout.rollouts.codes() - &Rollouts::of(&proposal).codes();
+            tracing::error!(
+                ?lost,
+                "releases in force have lost their code, so the ones before take their place"
+            );
+            self.rollout.lost_code.extend(lost.into_iter().map(|code| (code, now + GOING_BACK_TAKES)));
+            context.out.held.push(Action::Propose(proposal.into()));
+        }
     }
 
     /// Answers once they, or later ones, have committed.

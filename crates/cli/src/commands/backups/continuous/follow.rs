@@ -10,6 +10,7 @@ use jiff::Timestamp;
 use serde_json::json;
 use tidewell_model::Doubt;
 use tidewell_model::following::{FollowerId, LogClaim, MarkedCut, MarkedShard};
+use tidewell_model::version::Versions;
 use ureq::http::Method;
 
 use super::capture::capture;
@@ -221,7 +222,8 @@ impl<'a> Follower<'a> {
         {
             eprintln!("Unfinished files could not be deleted: {error:#}");
         }
-        let cut: MarkedCut = fetch(&client, post("/v1/backup/follow", &self.id)?.impatient())?;
+        let request = post("/v1/backup/follow", &(self.id, Versions::OF_THIS_RELEASE.newest))?;
+        let cut: MarkedCut = fetch(&client, request.impatient())?;
         let (cut_at, shards) = (Instant::now(), &cut.shards);
         // Before anything is written, since the place may be full.
         let passed = timestamp(cut.doubt.floor(cut.ended_at))?;
