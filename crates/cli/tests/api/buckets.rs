@@ -1,11 +1,11 @@
 //! Backups in S3.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::{Child, Command, Output, Stdio};
-use std::sync::{Mutex, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use serde_json::json;
@@ -359,4 +359,60 @@ fn a_follower_whose_listing_fails_after_its_first_point_does_not_take_itself_for
     });
     let line = format!("{FOLLOW} --to s3://bucket/live");
     Follower::spawn(&mut command_with_bucket(&url, &space, &line, "secret")).point(1);
+}
+
+#[test]
+fn keep_erases_the_versions_of_old_files_once_their_locks_have_ended() {
+    #[derive(Default)]
+    struct Bucket {
+        /// Of the deleted files: each one's key, and `data` or `marker`.
+        versions: BTreeSet<(String, String)>,
+        refusals: usize,
+        locks_have_ended: bool,
+    }
+    let (s3, old, new, bucket) =
+        (S3::start(), new_space(), new_space(), Arc::new(Mutex::new(Bucket::default())));
+    let shared = bucket.clone();
+    let url = in_front_of(&s3, move |line, answer| {
+        let (mut bucket, target) = (shared.lock().unwrap(), line.split(' ').nth(1).unwrap());
+        let (path, query) = target.split_once('?').unwrap_or((target, ""));
+        let query = BTreeMap::from_iter(form_urlencoded::parse(query.as_bytes()).into_owned());
+        let key = path.trim_start_matches("/bucket/").to_owned();
+        let reply = |status: &str, body: String| response(&format!("{status}\r\nconnection: close"), body);
+        if query.contains_key("versions") {
+            let listed = bucket.versions.iter().filter(|(key, _)| key.starts_with(&query["prefix"])).map(|(key, id)| {
+                let (tag, is_latest) = if id == "data" { ("Version", false) } else { ("DeleteMarker", true) };
+                format!("<{tag}><Key>{key}</Key><VersionId>{id}</VersionId><IsLatest>{is_latest}</IsLatest></{tag}>")
+            });
+            let listed = String::from_iter(listed);
+            return reply("200 OK", format!("<List><IsTruncated>false</IsTruncated>{listed}</List>"));
+        }
+        match query.get("versionId") {
+            Some(id) if id == "data" && !bucket.locks_have_ended => {
+                bucket.refusals += 1;
+                return reply("403 Forbidden", String::new());
+            }
+            Some(id) => {
+                bucket.versions.remove(&(key.clone(), id.clone()));
+                assert!(!bucket.versions.contains(&(key, "data".into())), "a deleted file is back");
+            }
+            None if line.starts_with("DELETE") => {
+                bucket.versions.extend(["data", "marker"].map(|id| (key.clone(), id.into())));
+            }
+            None => {}
+        }
+        let end = answer.iter().position(|&byte| byte == b'\n').unwrap() + 1;
+        [&answer[..end], b"x-amz-version-id: data\r\n", &answer[end..]].concat()
+    });
+    old.put("a", 1);
+    let line = format!("{FOLLOW} --keep 0s --to s3://bucket/live");
+    let follower = Follower::spawn(&mut command_with_bucket(&url, &old, &line, "secret"));
+    eventually("a lock to be met", || (bucket.lock().unwrap().refusals > 1).then_some(()));
+    let locked = bucket.lock().unwrap().versions.clone();
+    assert!(locked.contains(&("live/points/0000000001.json".into(), "marker".into())));
+    bucket.lock().unwrap().locks_have_ended = true;
+    eventually("the versions to go", || bucket.lock().unwrap().versions.is_disjoint(&locked).then_some(()));
+    drop(follower);
+    stdout(&s3.run(&new, "restore --from s3://bucket/live", "secret"));
+    assert_eq!(new.doc("a"), 1);
 }

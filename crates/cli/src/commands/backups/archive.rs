@@ -20,6 +20,8 @@ use tidewell_model::Json;
 use tidewell_model::backup::GivenUp;
 use tokio::runtime::Runtime;
 
+use super::old_versions::{OldVersions, Versioned};
+
 /// It rises with the format of the rows. Format 1 has those of stored formats 1 and 2, and format 2 those of 3.
 const FORMAT: u32 = 3;
 /// Points and layers, with the rows of stored format 4.
@@ -118,6 +120,7 @@ fn is_denied(error: &anyhow::Error) -> bool {
 pub struct Archive {
     place: String,
     store: Box<dyn ObjectStore>,
+    old_versions: Option<OldVersions>,
     runtime: Runtime,
 }
 
@@ -145,6 +148,7 @@ impl Archive {
 
     pub fn open(place: &str) -> Result<Self> {
         tidewell_node::install_cryptography();
+        let mut old_versions = None;
         let store: Box<dyn ObjectStore> = match place.split_once("://") {
             None if is_folder(place) => {
                 ensure!(Folder::new(place).is_dir(), "there is no folder {place}");
@@ -155,12 +159,15 @@ impl Archive {
             Some(("s3", rest)) => {
                 let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
                 ensure!(!bucket.is_empty(), "{place} names no bucket");
-                Box::new(PrefixStore::new(super::bucket::open(bucket)?, Path::parse(prefix)?))
+                let (place, link) = (Path::parse(prefix)?, Versioned::default());
+                let bucket = super::bucket::open(bucket, link.clone())?;
+                old_versions = Some(OldVersions { bucket: bucket.clone(), place: place.clone(), link });
+                Box::new(PrefixStore::new(bucket, place))
             }
             _ => bail!("{place} is neither a folder nor a URL such as s3://BUCKET/PATH"),
         };
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-        Ok(Self { place: place.into(), store, runtime })
+        Ok(Self { place: place.into(), store, old_versions, runtime })
     }
 
     /// For files whose names begin so.
@@ -244,6 +251,13 @@ impl Archive {
             Err(object_store::Error::NotFound { .. }) => Ok(()),
             deleted => deleted.with_context(|| format!("cannot delete {}", self.path(name))),
         }
+    }
+
+    /// Frees the room of a folder's deleted files, which are chosen by the rest of their names.
+    pub fn erase_deleted(&self, folder: &str, is_chosen: impl Fn(&str) -> bool) -> Result<()> {
+        let Some(versions) = &self.old_versions else { return Ok(()) };
+        let erased = self.runtime.block_on(versions.erase(folder, is_chosen));
+        erased.with_context(|| format!("cannot erase the old versions in {}", self.path(folder)))
     }
 
     /// Those whose names sort from `first` on. A bucket lists no others, however many it has.

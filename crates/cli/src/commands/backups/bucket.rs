@@ -12,6 +12,8 @@ use object_store::client::{
 use object_store::{BackoffConfig, ClientConfigKey, ClientOptions, RetryConfig};
 use parking_lot::Mutex;
 
+use super::old_versions::Versioned;
+
 const TIMEOUT_KEY: AmazonS3ConfigKey = AmazonS3ConfigKey::Client(ClientConfigKey::Timeout);
 /// For a whole file. One that ends in the largest program fits at 1 Mbit/s.
 const TIMEOUT: &str = "400s";
@@ -23,9 +25,9 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 const FIRST_ANSWER_WITHIN: Duration = Duration::from_secs(10);
 const WARN_EVERY: Duration = Duration::from_secs(30);
 
-pub fn open(name: &str) -> Result<AmazonS3> {
+pub fn open(name: &str, versioned: Versioned) -> Result<AmazonS3> {
     let builder = configure(AmazonS3Builder::from_env(), |variable| std::env::var(variable).ok())?;
-    Ok(builder.with_bucket_name(name).build()?)
+    Ok(builder.with_bucket_name(name).with_http_connector(Connector(versioned)).build()?)
 }
 
 fn configure(builder: AmazonS3Builder, setting: impl Fn(&str) -> Option<String>) -> Result<AmazonS3Builder> {
@@ -41,8 +43,7 @@ fn configure(builder: AmazonS3Builder, setting: impl Fn(&str) -> Option<String>)
         )
         .with_retry(RetryConfig { backoff, max_retries: usize::MAX, retry_timeout })
         // Files are deleted one at a time, and not every provider has `DeleteObjects`.
-        .with_config(AmazonS3ConfigKey::DisableBulkDelete, "true")
-        .with_http_connector(Connector))
+        .with_config(AmazonS3ConfigKey::DisableBulkDelete, "true"))
 }
 
 /// The library repeats a request with its first signature, which an outage can outlast.
@@ -55,12 +56,12 @@ fn has_code(answer: &str, code: &str) -> bool {
 }
 
 #[derive(Debug)]
-struct Connector;
+struct Connector(Versioned);
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let client = ReqwestConnector::default().connect(options)?;
-        Ok(HttpClient::new(Link { client, history: Mutex::default() }))
+        Ok(HttpClient::new(Link { client, history: Mutex::default(), versioned: self.0.clone() }))
     }
 }
 
@@ -69,6 +70,7 @@ impl HttpConnector for Connector {
 struct Link {
     client: HttpClient,
     history: Mutex<History>,
+    versioned: Versioned,
 }
 
 #[derive(Debug, Default)]
@@ -83,6 +85,9 @@ impl Link {
     async fn exchange(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let (head, body) = self.client.execute(request).await?.into_parts();
         let body = body.bytes().await?;
+        if head.headers.contains_key("x-amz-version-id") {
+            self.versioned.get_or_init(|| self.client.clone());
+        }
         // The library repeats no 400.
         if head.status == 400 && has_code(&String::from_utf8_lossy(&body), "RequestTimeout") {
             return Err(HttpError::new_boxed(HttpErrorKind::Timeout, "an upload stood still".into()));

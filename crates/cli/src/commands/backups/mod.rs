@@ -6,6 +6,7 @@ mod bucket;
 mod continuous;
 mod cut;
 mod moment;
+mod old_versions;
 mod one_space;
 mod restore;
 mod source;

@@ -13,7 +13,7 @@ use super::changes::{pieces, surviving};
 use super::layers::{Layer, merged};
 use crate::commands::backups::archive::{Archive, CONTINUOUS_FORMAT, Damaged};
 
-const FOLDER: &str = "points";
+pub(super) const FOLDER: &str = "points";
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
@@ -47,6 +47,10 @@ pub(super) fn name_of(number: u64) -> String {
     format!("{FOLDER}/{number:010}.json")
 }
 
+pub(super) fn number_of(file: &str) -> Option<u64> {
+    file.strip_suffix(".json")?.parse().ok()
+}
+
 impl Point {
     pub(super) fn read(archive: &Archive, number: u64) -> Result<Self> {
         let (name, path) = (name_of(number), archive.path(&name_of(number)));
@@ -77,8 +81,7 @@ impl Point {
 
 /// Those of all points, in order.
 pub fn numbers(archive: &Archive) -> Result<Vec<u64>> {
-    let number =
-        |name: String| name.strip_prefix(FOLDER)?.strip_prefix('/')?.strip_suffix(".json")?.parse().ok();
+    let number = |name: String| number_of(name.strip_prefix(FOLDER)?.strip_prefix('/')?);
     Ok(archive.list(FOLDER)?.into_keys().filter_map(number).collect())
 }
 

@@ -109,9 +109,12 @@ pub fn sweep(archive: &Archive, latest: &Point, reach: Timestamp, last_old: u64)
     }
     let needed =
         BTreeSet::from_iter(oldest.layers.iter().map(|it| &*it.name).chain(oldest.merging.as_deref()));
-    archive.delete_folders(layers::FOLDER, |layer| {
+    let is_old = |layer: &str| {
         layers::first_point_of(layer).is_some_and(|begun| begun <= oldest.number) && !needed.contains(layer)
-    })
+    };
+    archive.delete_folders(layers::FOLDER, is_old)?;
+    archive.erase_deleted(layers::FOLDER, |file| file.split('/').next().is_some_and(is_old))?;
+    archive.erase_deleted(points::FOLDER, |file| points::number_of(file).is_some_and(|it| it < oldest.number))
 }
 
 /// A sweep that spares the last point that can be restored, however old it is.
