@@ -295,7 +295,7 @@ entry_points! {
         ) -> Result<DueRequests>;
         pub fn find_requests_left_behind(
             rows: std::ops::Range<RequestKey>, is_in_hand: &dyn Fn(RequestKey) -> bool
-        ) -> Result<(Vec<crate::Due>, RequestKey)>;
+        ) -> Result<(Vec<crate::Due>, Option<RequestKey>)>;
         pub fn raise_request_floor(floor: RequestKey);
         pub fn start_requests(
             host: Host, keys: &[RequestKey], led_for: Millis, interrupted: &BTreeSet<RequestKey>

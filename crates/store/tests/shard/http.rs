@@ -612,6 +612,19 @@ fn an_answer_that_could_quote_a_secret_which_a_restore_has_lost_shows_only_its_s
     assert!(only_reply(world).contains("got [secret]"), "a later request's answer is shown");
 }
 
+/// A reboot of most of a shard's stores begins an era, although its disks have lost nothing.
+#[test]
+#[should_panic(expected = "known issue: the answer is withheld")]
+fn known_issue_a_reboot_withholds_the_answer_to_a_request_with_a_secret() {
+    let world = &mut requesting(1);
+    world.http.clear();
+    world.route.generation = tidewell_model::era::Era::SECOND.start();
+    world.change_leader();
+    world.pass(260);
+    answer_with(world, 200, &[], HttpBody::Text("label 17".into()));
+    assert!(only_reply(world).contains("label 17"), "known issue: the answer is withheld");
+}
+
 #[test]
 fn a_wait_that_ends_after_the_hour_is_followed_by_the_attempt_that_was_asked_for() {
     let world = &mut requesting(1);

@@ -281,6 +281,17 @@ fn a_new_leader_takes_a_limit_for_used_up_and_sends_all_that_waited() {
     assert_nothing_is_left(world);
 }
 
+/// The former leader neither ends its attempt nor tells of it, as if it were frozen.
+#[test]
+#[should_panic(expected = "known issue: two attempts are open")]
+fn known_issue_a_frozen_leaders_attempt_does_not_count_against_its_limit() {
+    let world = &mut making(vec![with(limit(None, Some(1))); 2]);
+    assert_eq!(world.http.len(), 1);
+    world.change_leader();
+    world.pass(10_000);
+    assert_eq!(world.http.len(), 1, "known issue: two attempts are open");
+}
+
 #[test]
 fn at_once_takes_the_place_of_a_hosts_usual_bound_and_holds_up_no_other_request() {
     for (effect, at_once) in

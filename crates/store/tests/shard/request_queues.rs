@@ -185,6 +185,36 @@ fn a_backlog_on_the_disk_holds_up_no_retry_and_no_other_queue() {
     assert_eq!(world.http.last().map(number_of), Some(0));
 }
 
+/// Each of so many limits has so many requests.
+fn drain_limits(limits: usize, each: usize) {
+    let world = &mut making(Vec::new());
+    let request = crate::expect!(Effect::Request, request_without_reply());
+    let effect = |number: usize| {
+        let (url, policy) = (format!("http://crm.test/{number}"), under(&(number % limits).to_string(), 1));
+        let (url, policy) = (MaybeSecret::Plain(url), Some(policy.into()));
+        Effect::Request(HttpRequest { url, policy, headers: Vec::new(), ..*request.clone() }.into())
+    };
+    Vec::from_iter((0..limits * each).map(effect)).chunks(5_000).for_each(|it| world.emit("a", it.into()));
+    world.pass(1_000);
+    let mut next = Vec::from_iter(0..limits);
+    while !world.http.is_empty() {
+        for job in std::mem::take(&mut world.http) {
+            let number = number_of(&job);
+            assert_eq!(std::mem::replace(&mut next[number % limits], number + limits), number);
+            answer(world, job, 200);
+        }
+        world.pass(30);
+    }
+    world.shard.check_invariants(&world.disk);
+    assert_nothing_is_left(world);
+}
+
+#[test]
+fn the_requests_of_very_many_limits_all_leave_in_their_order() {
+    drain_limits(1_000, 40);
+    drain_limits(70_000, 1);
+}
+
 #[test]
 fn requests_on_the_disk_follow_their_secret_url_to_its_new_host() {
     let world = &mut making(Vec::new());

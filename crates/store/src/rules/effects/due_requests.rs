@@ -40,14 +40,14 @@ impl Edit<'_, part::Requests> {
         })
     }
 
-    /// Among rows that have been found due before. Also gives how far it has come.
+    /// Among rows that have been found due before. Also gives where it has stopped, if that is short of their end.
     pub fn find_requests_left_behind(
         &mut self,
         rows: Range<RequestKey>,
         is_in_hand: &dyn Fn(RequestKey) -> bool,
-    ) -> Result<(Vec<Due>, RequestKey)> {
-        let due = self.find_requests(rows.clone(), is_in_hand, |_, _| 0)?;
-        Ok((due.requests, if due.next_in.is_some() { due.cursor } else { rows.end }))
+    ) -> Result<(Vec<Due>, Option<RequestKey>)> {
+        let due = self.find_requests(rows, is_in_hand, |_, _| 0)?;
+        Ok((due.requests, due.next_in.map(|_| due.cursor)))
     }
 
     /// No row lies before it.

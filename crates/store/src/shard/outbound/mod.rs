@@ -10,6 +10,7 @@ mod answers;
 mod invariants;
 mod limits;
 mod lines;
+mod looks;
 mod turns;
 mod windows;
 
@@ -132,8 +133,8 @@ impl Outbound {
 
     /// What it has taken of a limit or of the places is still to be given back.
     fn take_out(&mut self, space: &Name, key: RequestKey) -> Option<(Due, State)> {
-        let room = windows::room(self.count);
         let requests = self.spaces.get_mut(space)?;
+        let room = requests.room(self.count);
         let (due, state) = requests.all.remove(&key)?;
         self.count -= 1;
         if state.is_in_window() && requests.windows.leave(&due, room) {
@@ -216,15 +217,17 @@ impl Outbound {
     /// Takes the outcome of any of the space's events, which may be a part of a streamed answer.
     pub fn on_outcome(&mut self, space: &Name, status: &EventStatus) {
         let Some((Err(error), _)) = &status.finished else { return };
-        for key in self.spaces.get(space).map(|it| it.flying.clone()).unwrap_or_default() {
-            let sink = self.flight(space, key).and_then(|flight| flight.sink.as_mut());
-            sink.into_iter().for_each(|sink| sink.on_failure(status.seq, error));
+        let Some(SpaceRequests { all, flying, .. }) = self.spaces.get_mut(space) else { return };
+        for key in flying.iter() {
+            if let Some((_, State::Flying(flight))) = all.get_mut(key) {
+                flight.sink.iter_mut().for_each(|sink| sink.on_failure(status.seq, error));
+            }
         }
     }
 
     fn doze(&mut self, space: &Name, due: Due, may_wake_at: Millis) {
-        let requests = self.of(space);
-        let has_room = requests.dozing.get(&due.host).is_none_or(|it| it.len() < MOST_DOZING);
+        let (is_crowded, requests) = (self.count >= looks::CROWD, self.of(space));
+        let has_room = !is_crowded && requests.dozing.get(&due.host).is_none_or(|it| it.len() < MOST_DOZING);
         if has_room && !requests.all.contains_key(&due.key) {
             self.put(space, due, State::Dozing(may_wake_at));
         }
@@ -251,7 +254,8 @@ impl Outbound {
     /// No row of the space is to be read before this. `None` if none is in memory.
     pub fn known_until(&self, space: &Name) -> Option<UnixMs> {
         let requests = self.spaces.get(space)?;
-        Some(requests.windows.next_refill().map_or(requests.cursor, |it| it.start).0)
+        let cursor = (!requests.is_full()).then_some(requests.cursor);
+        Some(requests.windows.next_refill().or(cursor).map_or(UnixMs::MAX, |(due, _)| due))
     }
 
     /// With a fake time, this is a reading of it.
