@@ -225,6 +225,7 @@ These come on top when they are in use, and each has a bound of its own:
 | Writes that a shard has yet to commit | 8 MiB | Posts, writes and large waves wait. |
 | Runs that grow past 2 MiB | One at a time on each lane | The others wait in line. |
 | Replies to an executor's loads | On each lane, the nth under way may bring an nth of 8 MiB, or of a sixteenth of the cache's share if that is more, within 64 KiB and 2 MiB. One document comes on top. From version 5, that may double a small bound only in 16 replies at once. | The rest is asked for again. |
+| Programs' requests that are due | [A window](a-requests-state.md#windows) for each host and limit, and about 65,536 for a space | They wait on the disk. |
 | Answers to programs' requests | 32 KiB and one read for each attempt, and 256 larger ones | They wait at their servers. |
 | What an executor's unfinished runs have read | On each lane, 16 MiB beyond a quarter over the cache's share. Then one run may read up to its limit. Each other may read 2 MiB, or the nth in line an nth of 32 MiB if that is less. Runs that have waited for loads for under half a second have a second line, in which one may read 16 MiB and the others share 8 MiB. Derived values have such lines of their own, and also share the turn of a run that waits for them. | Runs that need more let go of their reads, and start again in turn. Watched queries run once a second. |
 | Replies to loads | 4,096 loads in flight on a lane and 8 more for each space, with up to 3 MiB in a reply. Their size is not known before they arrive. | Beyond the bound above, a space whose replies wait for earlier commits sends no more loads. |

@@ -10,6 +10,10 @@ Other checks saw hanging attempts repeated up to 350 ms before their timeouts. A
 
 **Cost.** A move or a stop takes up to 3 s longer, in which the shard makes no new request. Posts and writes go on.
 
-**What is left.** A crash loses an answer that has not committed, and no successor can know that it came: it would have to wait an hour after each crash. An attempt that outlasts the 3 s, or 250 ms at a node that sheds shards because it lags, is repeated as if it had failed.
+**What is left.** A crash loses an answer that has not committed, and no successor can know that it came: it would have to wait an hour after each crash. An attempt that outlasts the 3 s, or 250 ms at a node that sheds shards because it lags, is broken off, and repeated as if it had failed.
 
-**Tests.** `a_leader_that_stops_during_an_attempt_records_its_retry_after`, `known_issue_a_crash_during_an_attempt_…`.
+No fix is possible for either. A successor sees the same open attempt whether its server has said nothing or has asked for an hour, and must repeat the first after its backoff. Any wait of a handover ends too, and an answer can be on its way just then.
+
+**A wrong clock** ended a wait early in two ways. One that was behind set too early a time, and a time from one that was far ahead counted as due at once. A wait that begins while clocks disagree now runs from the latest time that they allow. If more is left of it than was asked for, it begins anew.
+
+**Tests.** `a_leader_that_stops_during_an_attempt_records_its_retry_after`, `a_wait_that_begins_under_a_wrong_clock_…`, `known_issue_a_crash_during_an_attempt_…`.

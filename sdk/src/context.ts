@@ -194,7 +194,7 @@ export type HttpReply<ReplyContext = Untyped> =
       body: Untyped;
       /** All the bytes, if they do not decode or their type is a binary one. */
       bodyBase64?: string;
-      /** A restore or a loss of power came while the request waited. Its headers and body could quote a lost secret, and are left out. */
+      /** A restore or a reboot of most stores came while the request waited. Its headers and body could quote a lost secret, and are left out. */
       withheld?: true;
       error?: undefined;
     }
