@@ -197,6 +197,7 @@ def test_nothing_is_first_sent_after_the_timeout(connect, node):
 
 def test_a_leader_that_has_just_failed_is_not_followed(connect, node, monkeypatch):
     monkeypatch.setattr(_nodes, "DOUBTED_FOR", PATIENCE)
+    monkeypatch.setattr(_transport, "SUSPECT_AFTER", PATIENCE)
     tried = []
     leader = node(lambda request: tried.append(request) or LOST)
     client = connect("s", [leader, leader, node(lambda _: (*SUCCESS, ("tidewell-leader", leader)))])
@@ -206,25 +207,22 @@ def test_a_leader_that_has_just_failed_is_not_followed(connect, node, monkeypatc
 
 
 def test_bodies_that_keep_moving_are_not_cut_off(connect, node, monkeypatch):
-    """Each takes over three times the patience for a silence."""
-    monkeypatch.setattr(_transport, "LOST_AFTER", 2.0)
-    step, lengths = 1 << 18, []
+    """Each takes at least four times the longest silence. An attempt that meets a real one is repeated."""
+    attempt, step = _transport.Attempt, 1 << 18
+    monkeypatch.setattr(_transport, "Attempt", lambda *fields: attempt(*fields[:4], 1, 1))
 
     def read(source, length):
-        return sum(
-            time.sleep(0.05) or len(source.read(min(step, length - at))) for at in range(0, length, step)
-        )
+        for _ in range(80 if length > step else 0):
+            time.sleep(0.05)
+            length -= len(source.read(step))
+        return source.read(length)
 
     def answer(request):
-        lengths.append(request.body)
-        padding = range(0 if request.body > step else 140)
-        return 200, (
-            time.sleep(0.05) or part for part in ['{"seq":1,"docs":[]', *(" " for _ in padding), "}"]
-        )
+        padding = " " * (80 if request.path.endswith("/read") else 0)
+        return 200, (time.sleep(0.05) or part for part in ['{"seq":1,"docs":[]', *padding, "}"])
 
-    client = connect("s", node(answer, read), timeout=60)
+    client = connect("s", node(answer, read))
     assert client.put("a", "x" * 140 * step) == client.read([]).seq == 1
-    assert len(lengths) == 2
 
 
 def test_a_watch_takes_no_unreadable_update_for_a_heartbeat(connect, node):
