@@ -131,7 +131,8 @@ impl Response {
             413 | 414 | 431 => true,
             _ => self.json().is_ok_and(|it: Value| it["error"]["code"].is_string()),
         };
-        !self.is_retryable() && (!is_keyed || request.space().is_none() || is_nodes())
+        let is_write = is_keyed && request.method != Method::GET && request.space().is_some();
+        !self.is_retryable() && (!is_write || is_nodes())
     }
 
     /// The body, whatever the status.
