@@ -364,3 +364,12 @@ test("a client whose clock is behind by the retention writes, once and in order,
   const printed = await run(process.execPath, ["--import=tsx", "--input-type=module", "--eval", code], ROOT);
   assert.equal(printed, "151,152,153 key_expired");
 });
+
+test("known_issue_a_new_key_that_another_tab_has_used shows its edit twice", async (t) => {
+  const [{ sample, other, allShow, hasShown }, key] = [await open(t), v7()];
+  await other.program("sample").call("add", { by: 5 }, { key });
+  await allShow(5);
+  await sample.call("add", { by: 5 }, { optimistic: adding(5), key });
+  await allShow(5);
+  await hasShown(0, 5, 10, 5);
+});
