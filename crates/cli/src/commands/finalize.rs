@@ -15,6 +15,9 @@ use crate::output;
     after_help = "It is refused unless every node is up and runs the new release. It cannot be undone."
 )]
 pub struct Finalize {
+    /// It is taken, and changes nothing, since there is no question to answer
+    #[arg(long = "yes", hide = true)]
+    _yes: bool,
     #[command(flatten)]
     connection: Connection,
 }

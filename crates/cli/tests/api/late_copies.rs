@@ -136,7 +136,7 @@ fn no_late_copy_of_any_request_of_a_command_changes_anything() {
         "put --space team other 1".into(),
         "programs --space team remove p".into(),
         format!("backup --to {}", files.path().join("backup").display()),
-        "cluster finalize".into(),
+        "cluster finalize --yes".into(),
     ] {
         let line: String = line;
         writes.extend(writes_of(&home, &line, None).0);
