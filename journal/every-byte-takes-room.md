@@ -46,8 +46,8 @@ Each of these was filled by 0.6.0 until it had restarted four times, on disks of
 
 | Filled by | Free | Result |
 |---|---|---|
-| Deletions under a trigger | 2 MiB | All were done 15 s later. |
-| Retries | 168 KiB | All were done. |
+| Deletions under a trigger | 2 and 8 MiB | All were done, in both runs. |
+| Retries | 168 KiB, and none | All were done, in both runs. |
 | Timers, on three stores | 16 to 1,112 KiB | Two recovered. The third asked for 168 MiB, and recovered with that. |
 | Sends | 2 MiB | It asked for 100 MiB, and recovered with that. |
 
@@ -69,5 +69,7 @@ A store with next to nothing to cut or delete cannot write anything, and names t
 - **One space with its confined programs' accounts can hold 3.5 times its size,** which by default is 70% of the disk. [The accounts' entry](accounts.md#the-second-round) shows that no lower bound keeps an outage's events without refusing writers sooner. A smaller default would make spaces full at the upgrade. Neither was built. The harm was that working such a backlog off filled the disk.
 - **A file with a deleted range cannot be split,** so its merge may need more than was claimed. Claiming its whole stack would make a store nearly full whenever it drops a copy. Such a merge now fails and is repeated, at worst. It was not provoked.
 - **A repair's room leaves out the shard's change log.** A fetch stops at its own room, and a store that is short has those logs dropped. That is from reading.
+
+**On real processes,** the testers' five cases ended without a restart in three runs each. So did commits that each deleted 18 MB on three stores, and a backlog of sends to another space on ext4.
 
 **Tests.** `store/tests/shard/rations.rs` runs each rule that moves payloads against a computed disk whose compactions come at random. All five of those tests fail without rations. No test in the repository fills a real disk.
