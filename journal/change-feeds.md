@@ -2,7 +2,7 @@
 
 Nobody could keep a warehouse in step. A watch has no cursor, requests arrive in any order, and an outbox that a trial user wrote with triggers silently kept 30 wrong rows after a restore.
 The aims were every commit in its space's order, a small cursor that outlasts splits, at most a second of lag for a tenth more CPU, and nothing paid without a feed.
-Options marked *reasoned* were not built.
+Options marked *reasoned* were not built. [How a page is made](feed-pages.md) has changed since, and so has [what a loss of power resets](bugs/a-loss-of-power-reset-every-feed.md).
 
 ## Where the changes come from
 
@@ -36,7 +36,7 @@ It has a **track** for each log: a range of hashes, a row's number, and the lead
 | Then the consumer may have spaces of which the cluster knows nothing. | A reset without a space. An error would be safer for a careless consumer, but needs a person. So each space that exists gets its own reset as well. |
 | A lane has yet to hear of the feed. | Before a first cursor is made, every lane must have committed the [settings](settings.md). |
 | A copy that lags takes a cursor for one of another history. | Only the leader says so, after it has confirmed that it leads. That also makes `more: false` a promise. |
-| The log fills the disk, and writers are refused. | A quarter of the disk is its bound. A store also warns its leaders well before it is nearly full, and they drop all but 10 s. |
+| The log fills the disk, and writers are refused. | A quarter of the disk is its bound. A store also warns its leaders well before it is nearly full, and they drop [all but a second](bugs/a-feed-got-writers-refused.md). |
 | The planner splits a shard for its size, and the log stays in the lower half. | The size that it is told leaves the log out. |
 
 A waiting consumer polls the shards, 5 ms apart for each and at most 300. To park its calls at the leaders (*reasoned*) would leave one at each shard that did not answer first.
@@ -83,7 +83,6 @@ In 40 seeds without scripted restores, five had a reset of everything though no 
 
 - **A tenth more CPU is not shown.** [The benchmark](../docs/benchmarks.md) gave 9% against a baseline that drifted by 8%, and a profile suggests 11 to 12%. No part takes more than a quarter of that. Compacting a log of a day's length was not measured.
 - An entry carries each document twice, as its row and in the log, which doubles the bytes between nodes. To send it once, an entry's parts would have to refer to each other.
-- The last 10 s are always kept, and the warning comes at 5% of the disk. On a disk of 2 GiB under 30 MB/s that cannot be compressed, 4% of the writes got a 429, in a spell of some seconds, and none did without a feed. Dropping everything when short would narrow that, at the price of resets for consumers that keep up.
 
 ## Details that the manual leaves out
 

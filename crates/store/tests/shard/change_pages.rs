@@ -335,3 +335,14 @@ fn a_consumer_that_is_too_far_behind_keeps_other_shards_through_a_loss_of_power_
         }
     }
 }
+
+#[test]
+fn known_issue_a_loss_of_power_resets_a_consumer_that_has_yet_to_read_a_split_whose_leader_failed() {
+    let cluster = &mut Cluster::new(SEVENTH, 0, 6);
+    let cursor = cluster.cursor_from_now();
+    let halves = [HashRange { first: 0, last: 99 }, HashRange { first: 100, ..HashRange::ALL }];
+    cluster.logs = halves.map(|half| cluster.open(half, Era::default(), Leadership::NONE)).into();
+    cluster.lose_power(1);
+    let reading = Reading::new(cluster.source.clone(), &cursor, &[], 8 << 20);
+    assert!(matches!(cluster.read(reading, false), Ok(Page::Astray)));
+}
