@@ -201,7 +201,7 @@ A value is one byte of format version, and then a [postcard](https://postcard.ja
 |---|---|
 | Data | Documents, derived values, indexes, programs, secrets, failures and usage. From format 5, also notes of removed programs, of new derived values and of deleted targets. An index's entry with an escape in it is then wrapped in `{"unescaped": …}`, which measures its keys without escapes. |
 | Queues | Pending events, changes whose `onChange` events have yet to be made, undelivered effects, timers, schedules and HTTP requests. |
-| One for each segment of a change log | What each commit wrote, in rows that are numbered as they commit, under the shard's first hash. A row in Data lists the segments. |
+| One for each segment of a change log | What each commit wrote, in rows that are numbered as they commit, under the shard's first hash. A row in Data lists the segments, and from format 7 another the last 64 authors. |
 
 Those last tables are dropped whole, so a key lasts between 1.125 and 1.375 retentions, not counting time in which its shard was down. Until then, a key takes about 36 bytes on each copy once compressed, and a small outcome 28. An event of the [main benchmark](../docs/benchmarks.md) leaves 78. A store's newest 1 to 2 GB are not compressed.
 
