@@ -1,6 +1,6 @@
 # A frozen leader passes a limit
 
-**Open.** Found by the simulator, whose checker excuses attempts that overlap a freeze.
+**Open.** It has been known since [limits](../request-policies.md#limits) were built. The simulator's checker excuses attempts that overlap a freeze.
 
 **How it shows.** A leader freezes with limited attempts under way. Its successor starts its own after a few seconds, so a server sees more than `atOnce`. If the first wakes, what it was about to send comes on top of `perSecond`.
 
