@@ -163,6 +163,43 @@ fn a_part_that_cannot_be_reached_is_not_taken_for_a_missing_one() {
     }
 }
 
+/// Returns the volume, to which the part is now a link.
+fn move_to_a_volume(folder: &Path, part: &str) -> TempDir {
+    let volume = tempfile::tempdir().unwrap();
+    fs::rename(folder.join(part), volume.path()).unwrap();
+    std::os::unix::fs::symlink(volume.path(), folder.join(part)).unwrap();
+    drop(open(folder).unwrap());
+    volume
+}
+
+#[test]
+fn an_empty_mount_point_is_not_taken_for_a_new_log_or_state() {
+    for part in ["log", "state"] {
+        let folder = filled_folder();
+        let (volume, unmounted) = (move_to_a_volume(folder.path(), part), tempfile::tempdir().unwrap());
+        fs::rename(volume.path(), unmounted.path()).unwrap();
+        fs::create_dir(volume.path()).unwrap();
+        let refusal = DataFolder::lock(folder.path(), "store-1").err().unwrap().to_string();
+        assert!(refusal.contains("on a volume of its own"), "{refusal}");
+        fs::rename(unmounted.path(), volume.path()).unwrap();
+        assert_eq!(open(folder.path()).unwrap().log.groups().unwrap()[0].last_index, Some(ENTRIES));
+    }
+}
+
+#[test]
+fn a_corrupt_part_on_a_volume_of_its_own_is_kept_aside_and_begins_anew_there() {
+    for (part, damaged) in [("state", "state/CURRENT"), ("state", "LABEL"), ("log", "LABEL")] {
+        let folder = filled_folder();
+        let volume = move_to_a_volume(folder.path(), part);
+        fs::write(folder.path().join(damaged), "nonsense\n").unwrap();
+        drop(Disk::open_or_reset(&lock(folder.path()), 64 << 20).unwrap());
+        let kept = folder.path().join("corrupt-1").join(part);
+        assert!(!kept.is_symlink() && fs::read_dir(kept).unwrap().count() > 0, "{part}, {damaged}");
+        assert!(folder.path().join(part).is_symlink() && fs::read_dir(volume.path()).unwrap().count() > 0);
+        drop(open(folder.path()).unwrap());
+    }
+}
+
 #[test]
 fn a_corrupt_folder_is_kept_aside_and_the_node_starts_empty() {
     let damages: [fn(&Path); 3] = [

@@ -18,7 +18,7 @@ use walkdir::WalkDir;
 use super::blame::{Unread, blames_the_disk, outlasting};
 use super::full::outlasting_a_full_disk;
 use super::label::Label;
-use super::{DiskLog, page_cache};
+use super::{DiskLog, page_cache, volumes};
 
 const LABEL: &str = "LABEL";
 /// A second label, which tells whose folder it is when the first cannot.
@@ -99,6 +99,7 @@ impl DataFolder {
             TryLockError::WouldBlock => OpenError::Locked,
             TryLockError::Error(error) => OpenError::Io(error),
         })?;
+        [LOG, STATE].into_iter().try_for_each(|part| volumes::check_is_mounted(&path.join(part)))?;
         [&path.join(LOG), &path.join(STATE), path].into_iter().try_for_each(page_cache::settle)?;
         Ok(DataFolder {
             path: path.canonicalize()?,
@@ -245,7 +246,9 @@ impl DataFolder {
     fn move_parts(&self, parts: &[&str], aside: &Path) -> io::Result<()> {
         for part in parts {
             if self.has(part)? {
-                fs::rename(self.path.join(part), aside.join(part))?;
+                let (from, to) = (self.path.join(part), aside.join(part));
+                let stays = from.is_dir() && volumes::is_apart(&from);
+                if stays { volumes::move_out(&from, &to) } else { fs::rename(from, to) }?;
                 self.handle.sync_all()?;
             }
         }
@@ -281,7 +284,8 @@ impl DataFolder {
     /// Whether the folder is fresh; false if it is whole and this node's.
     pub(super) fn is_fresh(&self) -> Result<bool, OpenError> {
         let label = self.read_label()?;
-        let parts = [(LABEL, label.is_some()), (LOG, self.has(LOG)?), (STATE, self.has(STATE)?)];
+        let has = |part| self.has(part).map(|it| it && !volumes::is_blank(&self.path.join(part)));
+        let parts = [(LABEL, label.is_some()), (LOG, has(LOG)?), (STATE, has(STATE)?)];
         let missing = Vec::from_iter(parts.iter().filter(|(_, is_there)| !is_there).map(|(part, _)| *part));
         match (&missing[..], self.read(DAMAGE_NOTE)?) {
             ([] | [STATE], Some(note)) => Err(OpenError::Corrupt(note)),
@@ -423,6 +427,11 @@ impl DataFolder {
         {
             tracing::warn!(%error, "cannot note whose data folder it is");
         }
+    }
+
+    pub(super) fn note_volumes(&self) -> io::Result<()> {
+        let has_changed = volumes::note(&self.log_path())? | volumes::note(&self.state_path())?;
+        if has_changed { self.handle.sync_all() } else { Ok(()) }
     }
 
     /// Until the map tells the cluster's version.

@@ -33,6 +33,7 @@ mod tombstones;
 mod tuning;
 mod unread_copies;
 mod unread_log;
+mod volumes;
 mod vouch;
 mod wipe;
 mod worker;
@@ -104,6 +105,7 @@ impl Disk {
             folder.write_label()?;
         }
         folder.note_owner();
+        folder.note_volumes()?;
         Ok(Disk { log, engine })
     }
 

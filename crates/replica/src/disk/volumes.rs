@@ -1,0 +1,77 @@
+//! The log or the state may lie on a volume of its own, as a mount point or through a link.
+//!
+//! While that is not mounted, the part is an empty folder, which would pass for a new one. So a note beside it says that
+//! it has files.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+use walkdir::WalkDir;
+
+/// A new file system has this.
+const LOST_AND_FOUND: &str = "lost+found";
+
+fn note_of(part: &Path) -> PathBuf {
+    part.with_extension("VOLUME")
+}
+
+pub(super) fn is_apart(part: &Path) -> bool {
+    let status = statx(CWD, part, AtFlags::empty(), StatxFlags::empty());
+    part.is_symlink() || status.is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+}
+
+fn contents(part: &Path) -> impl Iterator<Item = walkdir::Result<walkdir::DirEntry>> {
+    WalkDir::new(part).min_depth(1).into_iter().filter_entry(|it| it.file_name() != LOST_AND_FOUND)
+}
+
+pub(super) fn is_blank(part: &Path) -> bool {
+    is_apart(part) && contents(part).next().is_none()
+}
+
+/// For a part that has been opened. The caller syncs the folder.
+pub(super) fn note(part: &Path) -> io::Result<bool> {
+    match (is_apart(part), note_of(part).exists()) {
+        (true, false) => File::create(note_of(part)).map(|_| true),
+        (false, true) => fs::remove_file(note_of(part)).map(|()| true),
+        _ => Ok(false),
+    }
+}
+
+pub(super) fn check_is_mounted(part: &Path) -> io::Result<()> {
+    let note = note_of(part);
+    if note.exists() && part.is_dir() && contents(part).next().is_none() {
+        let (part, note) = (part.display(), note.display());
+        return Err(io::Error::other(format!(
+            "{part} is empty, but was on a volume of its own: mount that, or remove {note} if it is lost"
+        )));
+    }
+    Ok(())
+}
+
+/// Moves its files to another volume, since the part itself cannot be moved. Nothing is deleted before all are there.
+pub(super) fn move_out(part: &Path, to: &Path) -> io::Result<()> {
+    let entries = contents(part).collect::<Result<Vec<_>, _>>()?;
+    let place_of = |path: &Path| to.join(path.strip_prefix(part).expect("it was found there"));
+    fs::create_dir(to)?;
+    for entry in &entries {
+        match entry.file_type().is_dir() {
+            true => fs::create_dir(place_of(entry.path()))?,
+            false => drop(fs::copy(entry.path(), place_of(entry.path()))?),
+        }
+    }
+    rustix::fs::syncfs(File::open(to)?)?;
+    if note_of(part).exists() {
+        fs::remove_file(note_of(part))?;
+        part.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())?;
+    }
+    for entry in entries.iter().rev() {
+        if entry.file_type().is_dir() {
+            fs::remove_dir(entry.path())
+        } else {
+            fs::remove_file(entry.path())
+        }?;
+    }
+    File::open(part)?.sync_all()
+}

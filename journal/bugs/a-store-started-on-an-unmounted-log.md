@@ -1,0 +1,11 @@
+# A store started on an unmounted log
+
+**Found by** a tester of the operator's tools. Three stores had `log` on a volume of its own, and started before the mounts. In a cluster that was under five minutes old, 48 of 48 confirmed documents read 404, and 48 newly confirmed writes were gone once the volumes were back.
+
+**Cause.** Only a dangling link counted as unmounted. A mount point is an empty folder, which opened as a new log. States that had not been flushed since the founding then looked like founders.
+
+**Fix.** A store that finds its log or state on a volume of its own leaves a note beside it, such as `log.VOLUME`. With that note, an empty part refuses the start.
+
+Refusing every empty part would need no note. But a log whose files are really lost must be fetched anew without an operator.
+
+**Test.** `an_empty_mount_point_is_not_taken_…`.
