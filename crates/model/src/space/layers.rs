@@ -31,16 +31,6 @@ pub struct Layer {
     pub bounds: Bounds,
 }
 
-/// How a space gets from its release to the next.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Course {
-    Onward,
-    /// It leaves a trial, or is rolled back.
-    Back,
-    /// To a release that knows nothing of its bounds, such as one of another prefix.
-    Across,
-}
-
 impl Layer {
     pub fn of(Program { config, accept_from, bounds, .. }: &Program) -> Self {
         Self { config: Some(config.clone()), accept_from: Some(accept_from.clone()), bounds: bounds.clone() }
@@ -175,20 +165,34 @@ impl Layers {
     }
 
     /// Takes a release's settings. For a bound that it has `left_out`, it has the one that it has inherited, if any.
-    pub fn release(&mut self, released: &Program, left_out: &BTreeSet<Field>, course: Course) {
+    /// That replaces only an earlier release's, and widens it only if it `may_widen`.
+    pub fn release(
+        &mut self,
+        released: &Program,
+        left_out: &BTreeSet<Field>,
+        may_widen: impl Fn(Field) -> bool,
+    ) {
         let (mut new, old) = (Layer::of(released), self.base.clone().unwrap_or_default());
         let narrow = new.within(&old);
         for field in [Field::Can, Field::Limits] {
-            let is_apart = self.unreleased_bounds.remove(&field)
+            let stays = self.unreleased_bounds.remove(&field)
                 || !self.is_released
-                || course == Course::Across && narrow.value(field) != new.value(field);
-            let stays = is_apart || course == Course::Onward && !new.has(field);
+                || !may_widen(field) && narrow.value(field) != new.value(field);
             if left_out.contains(&field) && old.has(field) && stays {
                 new.copy(field, &old);
-                self.unreleased_bounds.extend(is_apart.then_some(field));
+                self.unreleased_bounds.insert(field);
             }
         }
         self.lay_on(new);
+    }
+
+    /// Takes from the base of a backup's release what the one in force does not give.
+    pub fn hold_to(&mut self, released: &Program) {
+        let Some(base) = &mut self.base else { return };
+        let bounds = base.bounds.if_within(&released.bounds);
+        let mut held = Layer { bounds, ..base.within(&Layer::of(released)) };
+        self.unreleased_bounds.iter().for_each(|&field| held.copy(field, base));
+        *base = held;
     }
 
     /// Puts the own layer on a release's. What the first release has anyway is not the space's own.

@@ -1,6 +1,7 @@
 //! Releasing, rolling back and ending under a prefix, and what its releases hand down to its later ones.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -13,17 +14,52 @@ use crate::settings::{Setting, Settings, Topic};
 use crate::version::{SEVENTH, Version};
 use crate::{ApiError, ErrorCode, Name, Text};
 
+/// So many changes of what releases leave out are remembered. They count against the size of the settings.
+const KEPT_LEFT_OUT: usize = 16;
+
 /// By program, the bounds that a release has only inherited.
 pub type LeftOut = BTreeMap<Name, BTreeSet<Field>>;
 
 /// It lies in the settings beside the prefix's [`Rollout`]. From version 7.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage {
-    /// By the id of each release in force, unless a rollback has put it there.
+    /// By number. An entry also stands for the releases up to the next.
     pub left_out: BTreeMap<u64, LeftOut>,
-    /// Those of the programs that were last in force with any, and are no longer.
+    /// Those of the programs that were last in force with any, and are no longer for all spaces.
     pub former_bounds: BTreeMap<Name, Bounds>,
     pub last_end: Option<End>,
+    /// The id that the last rollback has put in force.
+    pub rollback: Option<u64>,
+}
+
+impl Lineage {
+    /// `None` for a release from before version 7, or too long ago.
+    pub fn left_out_by(&self, number: u64) -> Option<&LeftOut> {
+        self.left_out.range(..=number).next_back().map(|(_, it)| it)
+    }
+
+    /// Whether one of these releases has set or lifted the bound.
+    pub fn was_named_in(&self, numbers: Range<u64>, program: &Name, field: Field) -> bool {
+        let names = |it: &LeftOut| it.get(program).is_some_and(|it| !it.contains(&field));
+        !numbers.is_empty()
+            && (self.left_out_by(numbers.start).is_some_and(names)
+                || self.left_out.range(numbers).any(|(_, it)| names(it)))
+    }
+
+    /// A release that `is_repeated` may have later ones, which keep theirs.
+    fn note_left_out(&mut self, number: u64, left_out: &LeftOut, is_repeated: bool) {
+        let old = self.left_out_by(number).cloned();
+        if old.as_ref() == Some(left_out) {
+            return;
+        }
+        if let Some(old) = old.filter(|_| is_repeated) {
+            self.left_out.entry(number + 1).or_insert(old);
+        }
+        while self.left_out.len() >= KEPT_LEFT_OUT {
+            self.left_out.pop_first();
+        }
+        self.left_out.insert(number, left_out.clone());
+    }
 }
 
 impl Setting for Lineage {
@@ -75,17 +111,25 @@ impl Draft {
         }
         let number = release.number;
         change(all, version, &self.prefix, |rollout, lineage| {
-            let earlier = Vec::from_iter(rollout.releases().map(|it| it.id));
+            let earlier = rollout.clone();
             rollout.begin(release, self.share);
-            let begun = rollout.releases().filter(|it| !earlier.contains(&it.id));
-            lineage.left_out.extend(begun.map(|it| (it.id, self.left_out.clone())));
+            if rollout.releases().any(|new| earlier.releases().all(|it| it.id != new.id)) {
+                lineage.note_left_out(
+                    number,
+                    &self.left_out,
+                    earlier.releases().any(|it| it.number == number),
+                );
+            }
         });
         Ok(number)
     }
 }
 
 pub fn roll_back(all: &mut Settings, version: Version, release: Arc<Release>) {
-    change(all, version, &release.prefix.clone(), |rollout, _| rollout.begin(release, Share::ALL));
+    change(all, version, &release.prefix.clone(), |rollout, lineage| {
+        rollout.begin(release, Share::ALL);
+        lineage.rollback = rollout.base.as_ref().map(|it| it.id);
+    });
 }
 
 /// Puts the prefix's releases in force as they were in `earlier`, and leaves its secrets.
@@ -93,7 +137,8 @@ pub fn go_back(all: &mut Settings, version: Version, prefix: &str, earlier: &Set
     let Rollout { base, trial, .. } = earlier.get(prefix).unwrap_or_default();
     change(all, version, prefix, |rollout, lineage| {
         (rollout.base, rollout.trial) = (base, trial);
-        lineage.left_out = earlier.get::<Lineage>(prefix).unwrap_or_default().left_out;
+        let Lineage { left_out, rollback, .. } = earlier.get(prefix).unwrap_or_default();
+        (lineage.left_out, lineage.rollback) = (left_out, rollback);
     });
 }
 
@@ -122,19 +167,30 @@ pub fn change(
     // An emptied one stays, so that its spaces are still counted and their code is kept.
     all.set(prefix, (old.is_some() || new != Rollout::default()).then_some(&new));
     let old = old.unwrap_or_default();
-    let names = old.releases().flat_map(|it| it.programs.keys());
-    lineage.former_bounds.extend(names.filter_map(|name| Some((name.clone(), old.bounds_of(name)?))));
-    lineage.former_bounds.retain(|name, bounds| bounds != Bounds::NONE && new.bounds_of(name).is_none());
-    lineage.left_out.retain(|id, _| new.releases().any(|it| it.id == *id));
+    let has_left = |name: &&Name| new.trial.as_ref().and_then(|(it, _)| it.bounds_of(name)).is_none();
+    let tried = old.trial.iter().flat_map(|(it, _)| it.programs.keys()).filter(has_left);
+    for name in old.base.iter().flat_map(|it| it.programs.keys()).chain(tried) {
+        let last = old.handed_down(name, lineage.former_bounds.get(name).unwrap_or(Bounds::NONE));
+        lineage.former_bounds.insert(name.clone(), last);
+    }
+    let is_for_all = |name: &Name| new.base.as_ref().is_some_and(|it| it.programs.contains_key(name));
+    lineage.former_bounds.retain(|name, bounds| bounds != Bounds::NONE && !is_for_all(name));
     if version >= SEVENTH || kept.is_some() {
         all.set(prefix, Some(&lineage).filter(|it| **it != Lineage::default()));
     }
 }
 
+impl Release {
+    fn bounds_of(&self, program: &Name) -> Option<&Bounds> {
+        self.programs.get(program).map(|it| &it.program.bounds)
+    }
+}
+
 impl Rollout {
-    fn bounds_of(&self, program: &Name) -> Option<Bounds> {
-        let all = self.releases().filter_map(|it| Some(it.programs.get(program)?.program.bounds.clone()));
-        all.reduce(|own, other| own.or(&other))
+    /// The bounds of the release for all, or else the `earlier` ones. A trial hands down only those that are narrower.
+    fn handed_down(&self, program: &Name, earlier: &Bounds) -> Bounds {
+        let for_all = self.base.as_ref().and_then(|it| it.bounds_of(program)).unwrap_or(earlier);
+        self.trial.as_ref().and_then(|(it, _)| it.bounds_of(program)).unwrap_or(for_all).if_within(for_all)
     }
 }
 
@@ -143,15 +199,13 @@ impl Rollouts {
     /// under a shorter one.
     fn inherited_bounds(&self, prefix: &str, program: &Name) -> Bounds {
         let mut inherited = Bounds::default();
-        for prefix in (0..=prefix.len()).rev().map(|length| &prefix[..length]) {
+        for prefix in (0..=prefix.len()).map(|length| &prefix[..length]) {
             let Some(rollout) = self.by_prefix.get(prefix) else { continue };
-            let former = || self.lineages.get(prefix)?.former_bounds.get(program).cloned();
-            let last = rollout.bounds_of(program).or_else(former);
-            inherited = inherited.or(last.as_ref().unwrap_or(Bounds::NONE));
-            // All its spaces have that release.
-            if last.is_some() && rollout.base.is_some() {
-                break;
+            if let Some(former) = self.lineages.get(prefix).and_then(|it| it.former_bounds.get(program)) {
+                inherited =
+                    if rollout.base.is_some() { former.clone() } else { former.clone().or(&inherited) };
             }
+            inherited = rollout.handed_down(program, &inherited);
         }
         inherited
     }

@@ -177,8 +177,12 @@ impl Rollouts {
         self.release_for(space).filter(|it| end.is_none_or(|end| !end.ids_in_force.contains(&it.id)))
     }
 
+    /// Of a release in force, unless a rollback has put it there.
     pub fn left_out_by(&self, release: &Release) -> Option<&LeftOut> {
-        self.lineages.get(&release.prefix)?.left_out.get(&release.id)
+        self.lineages
+            .get(&release.prefix)
+            .filter(|it| it.rollback != Some(release.id))?
+            .left_out_by(release.number)
     }
 
     pub fn secret_for(&self, space: &Name, name: &Name) -> Option<&Bytes> {

@@ -347,6 +347,7 @@ entry_points! {
         pub(super) fn plan_move() -> Result<Option<Move>>;
         pub(super) fn make_move(next: Move) -> Result<()>;
         pub(super) fn take_program_back(name: Name) -> Result<()>;
+        pub(super) fn hold_to_refused_release() -> Result<()>;
         pub(super) fn put_program_back(saved: SavedProgram, layers: Layers) -> Result<Option<&'static str>>;
         pub(super) fn check_customer(name: &Name, code: Option<&CodeRef>) -> Result<()>;
         pub(super) fn deploy(deploys: Vec<Request>) -> Result<(Vec<CodeHash>, Seq)>;

@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use tidewell_model::backup::{Plan, PutBack, StoredRow};
 use tidewell_model::bounds::{Bounds, BoundsChange, Can, CpuMs};
 use tidewell_model::layers::Layer;
-use tidewell_model::lineage::{self, Draft};
+use tidewell_model::lineage::{self, Draft, LeftOut};
 use tidewell_model::marks::{Field, Marks};
 use tidewell_model::program::{Code, Program, common_senders};
 use tidewell_model::release::{Release, ReleaseAnswer, ReleaseRequest, ReleasedProgram, Rollouts, Share};
@@ -17,7 +17,7 @@ use tidewell_model::request::{CodeRef, Request, Response};
 use tidewell_model::settings::Settings;
 use tidewell_model::storage::Table;
 use tidewell_model::version::{SEVENTH, SIXTH, Version};
-use tidewell_model::{ErrorCode, Message, Name};
+use tidewell_model::{ErrorCode, Message, Name, Text};
 use tidewell_store::Contents;
 
 use crate::backups::first_page;
@@ -91,7 +91,11 @@ struct History {
     last: Programs,
     /// The settings that the space has been given, which must stay through releases.
     own: BTreeSet<(Name, Field)>,
-    /// The prefixes that have had a release which the space has not, or has left in a restore.
+    /// The bounds that a project has given the space, which must stay until a release names them.
+    projects: BTreeSet<(Name, Field)>,
+    /// By prefix and number, from version 7.
+    left_out: BTreeMap<(Text, u64), LeftOut>,
+    /// The prefixes that have had a release for the space which it has not taken, or has left in a restore.
     missed: BTreeSet<&'static str>,
 }
 
@@ -100,9 +104,22 @@ impl History {
         let mut world = World::new([Mode::Warm, Mode::Uncached][seed as usize % 2]);
         world.drive(|shard, context| shard.raise_version(context, version));
         world.put("a", "doc", "1");
-        let (settings, releases, backups, runs, last, own, missed) = Default::default();
+        let (settings, releases, backups, runs, last, own, projects, left_out, missed) = Default::default();
         let random = ChaCha8Rng::seed_from_u64(seed);
-        Self { world, random, version, settings, releases, backups, runs, last, own, missed }
+        Self {
+            world,
+            random,
+            version,
+            settings,
+            releases,
+            backups,
+            runs,
+            last,
+            own,
+            projects,
+            left_out,
+            missed,
+        }
     }
 
     fn pick<T: Clone>(&mut self, all: &[T]) -> T {
@@ -193,6 +210,10 @@ impl History {
         let has_base = self.own_settings(&program).is_some();
         for field in RIGHTS.into_iter().filter(|&field| named[field as usize] || is_new) {
             self.own.remove(&(program.clone(), field));
+            self.projects.remove(&(program.clone(), field));
+            if is_projects && field.is_bound() && given.has(field) && self.version >= SEVENTH && !was_behind {
+                self.projects.insert((program.clone(), field));
+            }
             self.own.extend((has_base && !is_projects && given.has(field)).then(|| (program.clone(), field)));
         }
         // The next program of a name begins without a limit.
@@ -270,16 +291,21 @@ impl History {
         let release = Arc::new(Release::new(prefix.into(), self.last_number(prefix) + 1, programs));
         println!("{release:?} to {share:?}, leaving out {:?}", draft.left_out);
         self.releases.push(release.clone());
+        if self.version >= SEVENTH {
+            self.left_out.insert((prefix.into(), release.number), draft.left_out.clone());
+        }
         draft.begin(&mut self.settings, self.version, release.clone()).unwrap();
         let is_picked =
             self.in_force().is_some_and(|it| (&it.prefix, it.number) == (&release.prefix, release.number));
         let may_catch_up = self.missed.contains(prefix) || self.missed.contains("") || self.version < SEVENTH;
         let is_left_out = |name: &Name, field| draft.left_out.get(name).is_some_and(|it| it.contains(&field));
         // A space that leaves a trial goes back, as in a rollback.
-        if self.roll_out(|name, field| !is_picked || may_catch_up || !is_left_out(name, field)) && is_picked {
-            self.missed.remove(prefix);
-        } else {
+        let has_moved = self.roll_out(|name, field| !is_picked || may_catch_up || !is_left_out(name, field));
+        // A trial that is for other spaces gives this one nothing to catch up with.
+        if !has_moved || !is_picked && self.in_force().is_some_and(|it| it.prefix.len() > prefix.len()) {
             self.missed.insert(prefix);
+        } else if is_picked {
+            self.missed.remove(prefix);
         }
     }
 
@@ -297,6 +323,16 @@ impl History {
     fn roll_out(&mut self, named: impl Fn(&Name, Field) -> bool) -> bool {
         publish(&mut self.world, &mut self.settings);
         let (before, last, own) = (self.programs(), self.last.clone(), self.own.clone());
+        if let Some(release) = self.in_force() {
+            let left_out = self.left_out.get(&(release.prefix.clone(), release.number));
+            self.projects.retain(|(name, field)| {
+                release.programs.get(name).is_none_or(|it| match left_out {
+                    Some(left_out) => left_out[name].contains(field),
+                    None => !Layer::of(&it.program).has(*field),
+                })
+            });
+        }
+        let own = &own | &self.projects;
         let now = self.check(|name, field| !own.contains(&(name.clone(), field)) && named(name, field));
         for (name, new) in now.iter().filter(|(name, _)| before.contains_key(*name)) {
             assert_eq!(new.bounds.is_paused, last[name].bounds.is_paused, "{name}");
@@ -361,6 +397,7 @@ impl History {
             assert!(self.version < SEVENTH || owners_now == owners, "{owners:?} became {owners_now:?}");
         } else {
             self.own.clear();
+            self.projects.clear();
             self.missed.extend(PREFIXES);
         }
     }
@@ -404,6 +441,81 @@ fn the_same_holds_for_what_was_stored_before_an_upgrade_was_finalized() {
         history.world.drive(|shard, context| shard.raise_version(context, SEVENTH));
         history.missed.extend(PREFIXES);
         (0..15).for_each(|_| history.step());
+    }
+}
+
+impl History {
+    /// A `can` of `None` is left out.
+    fn release_with(&mut self, percent: f64, programs: &[&str], can: Option<Option<&[&str]>>) {
+        let (code, share) = (codes()[0].clone(), Share::of_percent(percent).unwrap());
+        let mut program = Program::without_settings(code.hash, code.manifest.clone());
+        program.bounds.can = can.flatten().map(|it| Can::parse(it).unwrap());
+        let released = ReleasedProgram { program, may_set_keyed_timers: false };
+        let fields = BTreeSet::from_iter(can.is_none().then_some(Field::Can));
+        let left_out = programs.iter().map(|it| (name(it), fields.clone())).collect();
+        let programs = programs.iter().map(|it| (name(it), released.clone())).collect();
+        let draft = Draft { prefix: "".into(), share, programs, left_out };
+        let programs = draft.planned_from(&self.settings).programs.clone();
+        let release = Arc::new(Release::new("".into(), self.last_number("") + 1, programs));
+        self.releases.push(release.clone());
+        draft.begin(&mut self.settings, SEVENTH, release).unwrap();
+        publish(&mut self.world, &mut self.settings);
+        self.world.pass(1_200);
+    }
+
+    fn deploy_own(&mut self, program: &str) {
+        let (program, code, bounds) =
+            (name(program), Some(CodeRef::New(codes()[1].clone())), Default::default());
+        self.world.ok(
+            "a",
+            Request::Deploy { program, code, config: None, accept_from: None, annotation: None, bounds },
+        );
+    }
+
+    fn can_of_p(&mut self) -> Option<Can> {
+        self.programs()[&name("p")].bounds.can.clone()
+    }
+}
+
+#[test]
+fn a_trial_hands_down_only_narrower_rights() {
+    for (tried, handed_down) in [(&["read"][..], &["read:a/"][..]), (&["read:b/"], &["read:a/"]), (&[], &[])]
+    {
+        let mut history = History::new(0, SEVENTH);
+        history.release_with(100.0, &["p"], Some(Some(&["read:a/"])));
+        history.release_with(0.01, &["p"], Some(Some(tried)));
+        history.release_with(100.0, &["p"], None);
+        assert_eq!(history.can_of_p(), Can::parse(handed_down).ok());
+    }
+}
+
+#[test]
+fn a_space_that_has_refused_the_release_which_lifted_a_bound_loses_it_with_the_next() {
+    let mut history = History::new(0, SEVENTH);
+    history.release_with(100.0, &["p"], Some(Some(&[])));
+    history.deploy_own("q");
+    history.release_with(100.0, &["p", "q"], Some(None));
+    assert!(history.can_of_p().is_some());
+    history.release_with(100.0, &["p"], None);
+    assert_eq!(history.can_of_p(), None);
+}
+
+#[test]
+fn a_space_that_is_restored_from_nothing_gets_no_withdrawn_right_even_if_it_refuses_its_release() {
+    for (programs, later) in [(&["p", "q"][..], ["read:a/x"]), (&["p"], ["read:b/"])] {
+        let mut history = History::new(0, SEVENTH);
+        history.release_with(100.0, &["p"], Some(Some(&["read:a/"])));
+        history.deploy_own("q");
+        let backup = history.back_up();
+        history.release_with(100.0, programs, Some(Some(&later)));
+        history.release_with(100.0, programs, None);
+        history.world = World::new(Mode::Warm);
+        history.world.drive(|shard, context| shard.raise_version(context, SEVENTH));
+        publish(&mut history.world, &mut history.settings);
+        for (plan, step) in steps_of_a_restore(&backup, 0, SEVENTH) {
+            history.world.ok("a", Request::Restore(1, step.under(plan)));
+        }
+        assert_eq!(history.can_of_p(), Can::parse(&later).ok());
     }
 }
 

@@ -36,6 +36,16 @@ impl Bounds {
         Self { can: self.can.or_else(|| other.can.clone()), cpu_ms: self.cpu_ms.or(other.cpu_ms), ..self }
     }
 
+    /// Each of its own that allows no more than the other's, and else the other's.
+    pub fn if_within(&self, other: &Self) -> Self {
+        let both = self.within(other);
+        Self {
+            can: if both.can == self.can { both.can } else { other.can.clone() },
+            cpu_ms: both.cpu_ms,
+            is_paused: self.is_paused,
+        }
+    }
+
     /// About what it takes in memory, beyond its own size.
     pub fn bytes(&self) -> usize {
         self.can.as_ref().map_or(0, Can::bytes)

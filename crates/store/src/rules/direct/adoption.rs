@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidewell_model::bounds::Deployer;
-use tidewell_model::layers::{Course, Layer, Layers};
+use tidewell_model::layers::{Layer, Layers};
 use tidewell_model::lineage::LeftOut;
 use tidewell_model::marks::Field;
 use tidewell_model::release::Release;
@@ -85,7 +85,7 @@ impl Edit<'_, part::Programs> {
         Ok(())
     }
 
-    /// Without `left_out`, as after a rollback, the release gives exactly its bounds to the programs that releases have had.
+    /// It is a rollback if `left_out` is not given, and so is every release from before version 7.
     fn plan_move_to(
         &mut self,
         release: Arc<Release>,
@@ -100,11 +100,12 @@ impl Edit<'_, part::Programs> {
         }
         let (mut replacements, mut last_layers, mut programs) = (Vec::new(), Vec::new(), BTreeMap::new());
         let has_rows = self.setting.version >= SEVENTH;
-        let course = match release.number < old.adoption.number {
-            _ if release.prefix != old.adoption.prefix => Course::Across,
-            true => Course::Back,
-            false => Course::Onward,
-        };
+        let has_had_prefix = release.prefix == old.adoption.prefix && old.adoption.number > 0;
+        let lineage = self.setting.rollouts.lineages.get(&release.prefix);
+        // That of a dry run has no number yet.
+        let number = if release.number == 0 { u64::MAX } else { release.number };
+        let goes_back = left_out.is_none() || number < old.adoption.number;
+        let left_out = left_out.or_else(|| lineage?.left_out_by(release.number));
         for (name, released) in &release.programs {
             let (present, released) = (absent_if_malformed(self.program(name))?, &released.program);
             let before = self.stored.layers(name, present.as_deref(), &old)?.unwrap_or_default();
@@ -118,16 +119,22 @@ impl Edit<'_, part::Programs> {
             }
             let left_out = match left_out {
                 Some(all) => all.get(name).cloned().unwrap_or_default(),
-                None if before.is_released => BTreeSet::new(),
+                None if before.is_released && !has_rows => BTreeSet::new(),
                 None => Field::ALL.into_iter().filter(|&field| !Layer::of(released).has(field)).collect(),
             };
             let mut layers = before.clone();
             if present.is_none() && layers.base.is_none() {
                 layers = layers.only_bounds();
             }
-            // The space may have missed all that has become of a program that it has not had.
-            let is_back = present.is_none() && course == Course::Onward;
-            layers.release(released, &left_out, if is_back { Course::Across } else { course });
+            if present.is_some() && layers.is_released && old.live(name).is_none() {
+                layers.hold_to(released);
+            }
+            // A space catches up with the releases that it has skipped, for the programs that it has.
+            let has_skipped = |field| {
+                let skipped = old.adoption.number + 1..number;
+                present.is_some() && lineage.is_some_and(|it| it.was_named_in(skipped, name, field))
+            };
+            layers.release(released, &left_out, |field| has_had_prefix && (goes_back || has_skipped(field)));
             if !has_rows {
                 layers = unlayered::as_marks_keep_them(layers);
             }

@@ -225,7 +225,10 @@ impl Edit<'_, part::Restore> {
         let closed = self.header.restoring_mut().take();
         let next = self.programs().plan_move().ok().flatten();
         *self.header.restoring_mut() = closed;
-        next.map_or(Ok(()), |next| self.programs().make_move(next))?;
+        match next {
+            Some(next) => self.programs().make_move(next)?,
+            None => self.programs().hold_to_refused_release()?,
+        }
         *self.header.restoring_mut() = None;
         let seq = after_a_restore(self.header.seq);
         self.life().leap_to(seq);

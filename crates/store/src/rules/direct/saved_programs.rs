@@ -78,6 +78,32 @@ impl Edit<'_, part::Programs> {
         self.fulfil(&name, &adopted, wish)
     }
 
+    /// For a space that opens without the release in force. The programs of the backup's release get no right that this one
+    /// has withdrawn, and one whose code needs such a right waits for it.
+    pub(in crate::rules) fn hold_to_refused_release(&mut self) -> Result<()> {
+        let adopted = self.adopted()?;
+        let Some(release) = self.release_in_force(&adopted) else { return Ok(()) };
+        let mut replacements = Vec::new();
+        for (name, released) in release.programs.iter().filter(|(name, _)| adopted.live(name).is_none()) {
+            let Some(present) = absent_if_malformed(self.program(name))? else { continue };
+            let Some(before) =
+                self.stored.layers(name, Some(&present), &adopted)?.filter(|it| it.is_released)
+            else {
+                continue;
+            };
+            let (mut layers, annotation) = (before.clone(), present.annotation.clone());
+            layers.hold_to(&released.program);
+            let code = (present.program.code, present.program.manifest.clone());
+            replacements.push(match self.check_code(name, &layers.in_force().bounds, &code.1) {
+                Ok(_) => {
+                    Replacement::new(name, Some(present), code, [before, layers], annotation, Deployer::Admin)
+                }
+                Err(_) => Replacement::removal(name, Some(present), layers),
+            });
+        }
+        if replacements.is_empty() { Ok(()) } else { self.replace_programs(replacements).map(drop) }
+    }
+
     fn has_code(&mut self, name: &Name, code: CodeHash) -> Result<bool> {
         Ok(absent_if_malformed(self.program(name))?.is_some_and(|it| it.program.code == code))
     }
