@@ -39,6 +39,7 @@ enum Kind {
 pub struct HttpSlot {
     kind: Kind,
     since: Millis,
+    has_left_host: bool,
 }
 
 impl HttpSlot {
@@ -164,13 +165,28 @@ impl HttpSlots {
         if let Kind::Quick = kind {
             self.quick_starts.add(&(host, now));
         }
-        HttpSlot { kind, since: now }
+        HttpSlot { kind, since: now, has_left_host: false }
     }
 
-    pub fn give_back(&mut self, space: &Name, host: Host, place: HttpSlot, result: &HttpResult, now: Millis) {
+    pub fn give_back(
+        &mut self,
+        space: &Name,
+        host: Host,
+        mut place: HttpSlot,
+        result: &HttpResult,
+        now: Millis,
+    ) {
+        self.leave_host(host, &mut place, result, now);
+        self.pools[place.kind as usize].by_space.subtract(space);
+    }
+
+    /// The attempt has ended. Until its place is given back, that counts only against its own space's share.
+    pub fn leave_host(&mut self, host: Host, place: &mut HttpSlot, result: &HttpResult, now: Millis) {
+        if std::mem::replace(&mut place.has_left_host, true) {
+            return;
+        }
         let pool = &mut self.pools[place.kind as usize];
         pool.count -= 1;
-        pool.by_space.subtract(space);
         pool.by_host.subtract(&host);
         if let Kind::Quick = place.kind {
             self.quick_starts.subtract(&(host, place.since));
@@ -242,6 +258,16 @@ mod tests {
         (1..=100).for_each(|port| _ = round(places, lane(1, port), 0));
         let taken: usize = (1..=100).map(|port| take_all(places, lane(1, port)).len()).sum();
         assert_eq!((taken, take_all(places, lane(2, 100)).len()), (16 + 8 + 32, 8 + 4 + 1));
+    }
+
+    #[test]
+    fn ended_attempts_count_only_against_their_own_space() {
+        let (places, failed) = (&mut HttpSlots::new(16), HttpResult::Failed(String::new()));
+        let (space, host) = lane(1, 1);
+        while let Some(mut place) = places.take(&space, host, 0) {
+            places.leave_host(host, &mut place, &failed, 0);
+        }
+        assert_eq!(take_all(places, lane(2, 1)).len(), 8 + 1);
     }
 
     #[test]

@@ -285,3 +285,33 @@ fn posts_are_refused_although_their_runs_make_requests_faster_than_they_are_coun
     assert_eq!(code_of(refusal), ErrorCode::Overloaded);
     assert!(world.status("a").pending_effects >= limits::OUTBOX_ROWS_FOR_POSTS);
 }
+
+#[test]
+fn a_host_that_hangs_holds_up_no_other_under_a_limit_that_has_room() {
+    for backlog in [600, 9_999] {
+        let world = &mut making(Vec::new());
+        let hooks = Vec::from_iter((0..backlog).map(|it| to("slow.test", it, under("hooks", 10_000))));
+        hooks.chunks(2_000).for_each(|it| world.emit("a", it.into()));
+        world.emit("a", vec![to("sound.test", backlog, under("hooks", 10_000))]);
+        world.pass(2_000);
+        assert!(world.http.iter().any(|job| number_of(job) == backlog), "behind {backlog}");
+        world.shard.check_invariants(&world.disk);
+    }
+}
+
+#[test]
+fn answers_that_wait_for_a_closed_space_leave_their_host_to_other_spaces() {
+    let requests = || Vec::from_iter((0..250).map(|number| to("api.test", number, under("api", 300))));
+    let world = &mut making(requests());
+    world.install("b");
+    world.ok("b", Request::SetSecret { name: name("token"), value: Some(Secret("hunter2".into())) });
+    world.pass(3_000);
+    Hindrance::Restore.set(world, true);
+    assert_eq!(std::mem::take(&mut world.http).into_iter().map(|job| reply(world, job, 200)).count(), 250);
+    world.emit("b", requests());
+    world.pass(100);
+    assert_eq!(world.http.len(), 250);
+    Hindrance::Restore.set(world, false);
+    world.pass(1_100);
+    assert_eq!(world.status("a").pending_effects, 0);
+}

@@ -6,7 +6,7 @@
 use tidewell_model::{Millis, Name};
 
 use super::turns::WRITTEN_PER_TICK;
-use super::{Flight, Outbound};
+use super::{Flight, Outbound, State};
 use crate::format::rows::RequestKey;
 use crate::http::is_worth_repeating;
 use crate::rules::{Ending, PartFate, SHORT_BACKOFF, Sink};
@@ -35,6 +35,14 @@ impl Outbound {
     /// `None` if an earlier leadership has started the attempt.
     fn own_flight(&mut self, attempt: &AttemptId) -> Option<&mut Flight> {
         self.flight(&attempt.space, attempt.key).filter(|flight| flight.number == attempt.number)
+    }
+
+    /// For an attempt whose end must wait, perhaps for as long as its space is closed.
+    fn leave_host(&mut self, space: &Name, key: RequestKey, result: &HttpResult, now: Millis) {
+        let request = self.spaces.get_mut(space).and_then(|it| it.all.get_mut(&key));
+        if let Some((due, State::Flying(flight))) = request {
+            self.lines.leave_host(due.host, &mut flight.place, result, now);
+        }
     }
 
     fn take_unstored(&mut self, space: &Name, key: RequestKey) -> Option<Unstored> {
@@ -109,6 +117,9 @@ impl Shard {
         };
         let now = context.now.mono;
         let retry_at = now + ((now - since) / RETRY_AFTER_ONE_IN).clamp(1, RETRY_AFTER);
+        if let Arrived::End(answer) = &news {
+            self.outbound.leave_host(space, key, answer.result(), now);
+        }
         let flight = self.outbound.flight(space, key).expect("only its end ends a flight");
         flight.sink = sink;
         if !is_stored {

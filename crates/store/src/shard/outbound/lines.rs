@@ -130,6 +130,10 @@ impl Lines {
         Some((space, host, taken))
     }
 
+    pub fn leave_host(&mut self, host: Host, place: &mut HttpSlot, result: &HttpResult, now: Millis) {
+        self.places.leave_host(host, place, result, now);
+    }
+
     pub fn give_back(&mut self, space: &Name, due: &Due, place: HttpSlot, result: &HttpResult, now: Millis) {
         self.places.give_back(space, due.host, place, result, now);
         self.change(space, due.host, |line| line.narrow_in_flight -= usize::from(!due.is_wide()));

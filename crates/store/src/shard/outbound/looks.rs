@@ -1,6 +1,6 @@
 //! Reading a space's due requests into their [windows](super::windows), and how many of them may be in memory.
 
-use tidewell_model::{Millis, Name};
+use tidewell_model::{Millis, Name, limits};
 
 use super::{Outbound, SpaceRequests, State};
 use crate::format::rows::RequestKey;
@@ -20,6 +20,8 @@ const OWN_CROWD: usize = 16_384;
 const LEAST_WINDOW: usize = 2;
 /// At so many, a space's cursor waits. That takes tens of thousands of hosts or limits.
 const MOST_OF_A_SPACE: usize = 65_536;
+/// Requests that wait for their hosts outside their limits' windows. One space gets half, which is twice the widest limit.
+const MOST_PASSED: usize = 4 * limits::REQUEST_COUNTS as usize;
 
 impl SpaceRequests {
     /// The size of each of its windows, while the shard has so many requests in memory.
@@ -48,6 +50,11 @@ impl SpaceRequests {
 }
 
 impl Outbound {
+    /// Whether a request that passes its limit may leave its window.
+    pub(super) fn has_room_to_pass(&mut self, space: &Name) -> bool {
+        self.of(space).all.len() + self.passed < MOST_PASSED
+    }
+
     /// Takes the rows of a reading that began at `start`.
     fn offer(&mut self, space: &Name, found: Vec<Due>, start: RequestKey) {
         let count = self.count;

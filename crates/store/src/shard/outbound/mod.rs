@@ -36,8 +36,9 @@ pub struct Outbound {
     /// By the monotonic clock: the spaces whose rows are to be read.
     pub agenda: Agenda,
     spaces: BTreeMap<Name, SpaceRequests>,
-    /// How many requests those have.
+    /// How many requests those have, apart from the [`State::Passed`] ones.
     count: usize,
+    passed: usize,
     /// They go by [`Self::pace`].
     limits: Limits,
     has_fake_time: bool,
@@ -70,9 +71,11 @@ enum State {
     Limited,
     /// It has passed any limit.
     Lined(Ticket),
+    /// The same, and it has left its limit's window, so that requests to other hosts can come to that limit.
+    Passed(Ticket),
     /// It could not start, and waits among the retries until this time.
     Resting(Millis),
-    /// It keeps its place until its end is stored, which bounds the answers in memory.
+    /// It counts against its space's places until its end is stored, which bounds the answers in memory.
     Flying(Box<Flight>),
 }
 
@@ -87,10 +90,21 @@ struct Flight {
 
 impl Outbound {
     pub fn new(config: &Config, now: Now) -> Self {
-        let (agenda, spaces, count, lines, retries, paused_until, interrupted) = Default::default();
+        let (agenda, spaces, count, passed, lines, retries, paused_until, interrupted) = Default::default();
         let has_fake_time = config.has_fake_time;
         let limits = Limits::new((!has_fake_time).then_some(now.mono));
-        Self { agenda, spaces, count, limits, has_fake_time, lines, retries, paused_until, interrupted }
+        Self {
+            agenda,
+            spaces,
+            count,
+            passed,
+            limits,
+            has_fake_time,
+            lines,
+            retries,
+            paused_until,
+            interrupted,
+        }
     }
 
     /// The clock that limits go by.
@@ -118,11 +132,11 @@ impl Outbound {
         match state {
             State::Dozing(_) => _ = self.of(space).dozing.entry(due.host).or_default().insert(due.key),
             State::Limited => self.limits.hold(space, &due),
-            State::Lined(ticket) => self.lines.join(space, &due, ticket),
+            State::Lined(ticket) | State::Passed(ticket) => self.lines.join(space, &due, ticket),
             State::Resting(until) => _ = self.retries.insert((until, space.clone(), due.key)),
             State::Flying(_) => _ = self.of(space).flying.insert(due.key),
         }
-        self.count += 1;
+        *self.count_of(&state) += 1;
         let requests = self.of(space);
         if state.is_in_window() {
             requests.windows.enter(&due);
@@ -136,7 +150,6 @@ impl Outbound {
         let requests = self.spaces.get_mut(space)?;
         let room = requests.room(self.count);
         let (due, state) = requests.all.remove(&key)?;
-        self.count -= 1;
         if state.is_in_window() && requests.windows.leave(&due, room) {
             self.agenda.set(space, Some(0));
         }
@@ -147,14 +160,19 @@ impl Outbound {
                 }
             }
             State::Limited => self.limits.withdraw(space, &due),
-            State::Lined(ticket) => self.lines.leave(space, &due, *ticket),
+            State::Lined(ticket) | State::Passed(ticket) => self.lines.leave(space, &due, *ticket),
             State::Resting(until) => _ = self.retries.remove(&(*until, space.clone(), key)),
             State::Flying(flight) => {
                 requests.flying.remove(&key);
                 flight.unstored.as_ref().map(|it| self.retries.remove(&(it.retry_at, space.clone(), key)));
             }
         }
+        *self.count_of(&state) -= 1;
         Some((due, state))
+    }
+
+    fn count_of(&mut self, state: &State) -> &mut usize {
+        if matches!(state, State::Passed(_)) { &mut self.passed } else { &mut self.count }
     }
 
     /// Puts a request that is due into its first queue.
@@ -167,7 +185,7 @@ impl Outbound {
     fn recall(&mut self, space: &Name, key: RequestKey) -> Option<Due> {
         self.get(space, key).filter(|(_, state)| !matches!(state, State::Flying(_)))?;
         let (due, state) = self.take_out(space, key)?;
-        if let State::Lined(_) = state {
+        if let State::Lined(_) | State::Passed(_) = state {
             self.limits.release(space, &due, None);
         }
         Some(due)

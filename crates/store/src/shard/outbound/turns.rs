@@ -19,7 +19,9 @@ impl Outbound {
         while let Some((space, key)) = self.limits.next_through(self.pace(now)) {
             let (due, _) = self.take_out(&space, key).expect("a limit holds only known requests");
             let ticket = self.lines.ticket();
-            self.put(&space, due, State::Lined(ticket));
+            let state =
+                if self.has_room_to_pass(&space) { State::Passed(ticket) } else { State::Lined(ticket) };
+            self.put(&space, due, state);
         }
     }
 
