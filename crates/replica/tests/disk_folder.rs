@@ -689,6 +689,23 @@ fn a_salvage_keeps_a_damaged_copy_and_names_it() {
     assert_eq!(open(folder.path()).unwrap().engine.get(Table::Data, keys[1]), Ok(Some("value".into())));
 }
 
+#[test]
+#[should_panic(expected = "known issue: no copy or backup gets past the block")]
+fn known_issue_a_bad_block_stops_scans_although_its_rows_are_written_anew() {
+    let folder = filled_folder();
+    edit(largest_file(folder.path().join("state"), "sst"), |bytes| {
+        let at = bytes.len() / 3;
+        bytes[at] ^= 1;
+    });
+    let Disk { mut engine, .. } = open(folder.path()).unwrap();
+    for key in (0..ROWS).map(u64::to_be_bytes) {
+        engine.write(&[EngineWrite::Put { table: Table::Data, key: &key, value: b"anew" }]).unwrap();
+    }
+    assert!((0..ROWS).all(|key| engine.get(Table::Data, &key.to_be_bytes()) == Ok(Some("anew".into()))));
+    let all = Scan { table: Table::Data, start: &[], end: None, reverse: false };
+    assert!(engine.scan(all, &mut |_, _| true).is_ok(), "known issue: no copy or backup gets past the block");
+}
+
 /// One copy, which has its rows again from the second look on.
 struct Refetched {
     room: u64,

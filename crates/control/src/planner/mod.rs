@@ -41,6 +41,8 @@ const SMOOTHING: Millis = 2_000;
 /// An order is given up after this long, plus the time to copy the group slowly.
 const PATIENCE: Millis = 30_000;
 const SLOW_BYTES_PER_MS: u64 = 500;
+/// How long the repair of a group with one copy has its stores to itself.
+const HEAD_START: Millis = 30_000;
 /// A store gets the room of a deleted copy back at about this pace.
 const FREED_BYTES_PER_MS: u64 = 50_000;
 /// A new leader knows within this long which of its followers keep up.
@@ -74,6 +76,8 @@ struct Group {
     reliefs: u32,
     /// Who was caught up under the previous leader, and when the present one was first heard.
     inherited: (Vec<NodeId>, Millis),
+    /// When it was first heard of, or last had more than one sound copy.
+    alone_since: Millis,
 }
 
 impl Group {
@@ -88,7 +92,14 @@ impl Group {
             stays_until: 0,
             reliefs: 0,
             inherited: (Vec::new(), now),
+            alone_since: now,
         }
+    }
+
+    /// The repair of an only copy waits for no turn, and may never end, as when a row cannot be read. So it keeps others
+    /// from theirs only at first.
+    fn takes_turns(&self) -> bool {
+        self.heard_at < self.alone_since + HEAD_START
     }
 
     /// Whether its leader is too new to tell which copies keep up.
@@ -187,6 +198,9 @@ impl Planner {
             let until = now + SETTLING + report.bytes / FREED_BYTES_PER_MS;
             self.sheds_until
                 .extend(without(&before.replicas, &new.replicas).into_iter().map(|it| (it, until)));
+        }
+        if report.caught_up.len() > 1 {
+            group.alone_since = now;
         }
         (group.report, group.heard_at) = (report, now);
         true

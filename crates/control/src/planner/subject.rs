@@ -134,6 +134,9 @@ impl<'a> Subject<'a> {
     }
 
     fn take_turn(&self, fleet: &mut Fleet, (scale, costs): (Scale, Vec<(NodeId, u64)>)) {
+        if matches!(scale, Scale::Copies) && !self.group.takes_turns() {
+            return;
+        }
         costs.into_iter().for_each(|(node, cost)| fleet.spend(scale, node, cost));
         if self.load() > 0 {
             fleet.count_change(scale);
@@ -155,7 +158,8 @@ impl<'a> Subject<'a> {
             .0
             .iter()
             .filter(|it| self.group.plan.as_ref().is_some_and(|plan| !plan.before.replicas.contains(it)));
-        for node in without(&self.report.learners, &Vec::from_iter(planned.copied())) {
+        let learners = without(&self.report.learners, &Vec::from_iter(planned.copied()));
+        for node in learners.into_iter().filter(|_| self.group.takes_turns()) {
             fleet.spend(Scale::Copies, node, self.cost(Scale::Copies));
         }
         for &node in &self.route.replicas {

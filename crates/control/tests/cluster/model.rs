@@ -79,6 +79,8 @@ pub struct Cluster {
     pub policy: Policy,
     pub cores: u16,
     pub copy_time: Millis,
+    /// The shards that no new copy can be made of.
+    pub unreadable: BTreeSet<ShardId>,
     orders: OrderCounts,
     /// For each store that is short of disk.
     pub rooms: BTreeMap<NodeId, u64>,
@@ -342,7 +344,8 @@ impl Cluster {
             Step::Add(node) => {
                 self.copies_added += 1;
                 route.replicas.push(node);
-                learners.insert(node, self.now + self.copy_time);
+                let is_endless = self.unreadable.contains(&id);
+                learners.insert(node, if is_endless { Millis::MAX } else { self.now + self.copy_time });
             }
             Step::Remove(node) => {
                 route.replicas.retain(|&member| member != node);

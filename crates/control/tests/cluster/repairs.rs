@@ -65,6 +65,24 @@ fn repairs_take_turns_but_a_shard_with_one_copy_does_not_wait() {
 }
 
 #[test]
+fn only_copies_that_cannot_be_read_keep_no_other_shard_from_its_repair() {
+    let mut cluster = loaded(3, 500);
+    let shards = Vec::from_iter(cluster.shards().map(|it| it.shard));
+    cluster.unreadable = shards.iter().copied().step_by(3).collect();
+    for shard in &shards {
+        let route = &mut cluster.groups.get_mut(shard).unwrap().route;
+        route.replicas.sort_by_key(|it| Some(*it) != route.leader);
+        route.replicas.truncate(if cluster.unreadable.contains(shard) { 1 } else { 2 });
+        route.generation += 1;
+    }
+    cluster.run(60_000);
+    for shard in shards.iter().filter(|it| !cluster.unreadable.contains(it)) {
+        let group = &cluster.groups[shard];
+        assert_eq!((group.route.replicas.len(), group.learners.len()), (3, 0), "shard {shard}");
+    }
+}
+
+#[test]
 fn a_store_whose_queues_wait_takes_part_in_one_repair_at_a_time() {
     let mut cluster = loaded(5, 60_000);
     cluster.appetites = cluster.members.keys().map(|&node| (node, Appetite::Sated)).collect();

@@ -274,3 +274,14 @@ fn the_backlog_names_the_effects_that_no_copy_can_read_and_lists_the_rest() {
     assert_eq!(backlog.unreadable, ["the effects for \"broken\""]);
     assert_eq!((backlog.programs.len(), backlog.targets[0].target.as_str()), (1, "c"));
 }
+
+#[test]
+#[should_panic(expected = "known issue: the sound spaces have no leader")]
+fn known_issue_one_unreadable_header_keeps_an_only_copy_from_leading() {
+    let world = &mut World::new(Mode::Warm);
+    world.put("sound", "doc", "1");
+    world.put("fragile", "doc", "1");
+    assert!(world.open_another().is_ok());
+    world.disk.unreadable = Some("fragile");
+    assert!(world.open_another().is_ok(), "known issue: the sound spaces have no leader");
+}

@@ -241,9 +241,8 @@ impl World {
         self.drive(Shard::end_inherited_leases);
     }
 
-    fn replace_shard(&mut self) -> tidewell_store::Heirloom {
-        self.under_way.clear();
-        let shard = Shard::open(
+    pub fn open_another(&self) -> Result<Shard, tidewell_store::CannotLead> {
+        Shard::open(
             Config {
                 retention: self.retention,
                 space_bytes: self.space_bytes,
@@ -256,7 +255,11 @@ impl World {
             &self.disk,
             self.now,
         )
-        .unwrap();
+    }
+
+    fn replace_shard(&mut self) -> tidewell_store::Heirloom {
+        self.under_way.clear();
+        let shard = self.open_another().unwrap();
         let (messages, heirloom) = std::mem::replace(&mut self.shard, shard).close();
         messages.into_iter().for_each(|(to, message)| self.route_message(to, message));
         heirloom
