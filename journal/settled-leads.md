@@ -143,6 +143,6 @@ Testers of 0.4.0 and of its fixes named these beside the bugs that they showed. 
 **An unreadable marker of deferred timers** did fire under the wrong seq. Its timers wait under the seq in its id, which it got when they fell due, and its row lies at the later seq at which it joined the queue.
 Nothing else records the pair, and a new row for it would not have helped stored queues. So a row that may have been a marker now fires each group up to its seq that no readable marker stands for, whether queued or still deferred.
 A malformed note of a deferred marker lost its timers in the same way, and takes the same path. The price is one walk of the queue for each unreadable row, if any timer is due.
-With two unreadable markers, the later one's timers can fire at the earlier one's place.
+With two unreadable markers, the later one's timers [could fire](bugs/two-unreadable-markers-fired-timers-early.md) at the earlier one's place.
 
 **A bounce within a space** did count towards its addressee's cut-off. It is now [its sender's](accounts.md).

@@ -8,6 +8,6 @@
 
 **Cost.** Any poster can learn that the event at a seq could not be read. Asking after a pending retry takes another look-up.
 
-**Left.** A retry whose row is never read again shows as accepted once its stand-in's outcome has expired.
+**Later.** A retry whose row was never read again [showed as accepted](an-unreadable-retry-showed-as-accepted.md) once its stand-in's outcome had expired.
 
 **Tests.** `the_poster_of_an_event_that_is_set_aside_…` and `the_poster_of_a_malformed_event_…`.

@@ -284,6 +284,7 @@ entry_points! {
         pub(super) fn is_orphaned(timer: &Timer) -> Result<bool>;
         pub(super) fn reply_for_timer(timer: Timer, error: EventError) -> Result<()>;
         pub(super) fn fire_timers_without_marker(through: Seq) -> Result<()>;
+        pub(super) fn queue_lost_markers(turn: u64) -> Result<()>;
     }
     Schedules {
         pub fn fire_due(now: UnixMs, budget: &mut usize) -> Result<Option<UnixMs>>;

@@ -300,6 +300,68 @@ fn a_deferred_marker_that_is_malformed_still_fires_its_timers() {
 }
 
 #[test]
+fn the_timers_of_two_malformed_markers_each_wait_for_the_events_before_their_own() {
+    for are_queued in [[true, true], [true, false], [false, false]] {
+        let world = &mut World::new(Mode::Warm);
+        world.ok("a", deploy("heavy", code("first", &[], &["arm"])));
+        world.put("a", "arm", "1");
+        let sends = vec![send_later("1", 3_000, Some("early")), send_later("2", 60_000, Some("late"))];
+        world.handle_next("a", Ok(json("1")), sends);
+        defer_a_change(world, "a");
+        // So many are owed that both markers wait among them.
+        let owe_more = |world: &mut World, round: usize| {
+            let prefixes = Vec::from_iter((1..=LONG_ID.len()).map(|end| &LONG_ID[..end]));
+            let request = deploy("heavy", code("again", &[], &prefixes));
+            confine_to(world, "a", request, &["read", "send:b/p/add"]);
+            for turn in 0..20 {
+                world.put("a", LONG_ID, &"2".repeat(world.trigger_bytes / 36 + 20 * round + turn));
+            }
+        };
+        let await_due = |world: &mut World, count: usize| {
+            assert!((0..1_000).any(|_| {
+                world.pass(10);
+                world.keys(Table::Queues, "a", 'u').len() == count
+            }));
+        };
+        owe_more(world, 0);
+        world.jump(5_000);
+        await_due(world, 1);
+        let first = world.keys(Table::Queues, "a", 'T').pop().unwrap();
+        world.put("a", "a2", "1");
+        world.jump(60_000);
+        await_due(world, 2);
+        let turns = [first, world.keys(Table::Queues, "a", 'T').pop().unwrap()];
+        let malformed = || bytes::Bytes::from_static(b"\x01\xff");
+        for (turn, _) in turns.into_iter().zip(are_queued).filter(|(_, is_queued)| !is_queued) {
+            assert!(world.disk.tables.0.insert(turn, malformed()).is_some());
+        }
+        world.reopen();
+        world.pass(5_000);
+        assert_eq!(deferred_rows(world), 0);
+        let rows = world.keys(Table::Queues, "a", 'e');
+        let markers = rows.into_iter().filter(|key| {
+            let row = &world.disk.tables.0[key][1..];
+            postcard::from_bytes::<tidewell_model::event::Event>(row).unwrap().source
+                == tidewell_model::event::Source::Timers
+        });
+        for (marker, _) in Vec::from_iter(markers).into_iter().zip(are_queued).filter(|it| it.1) {
+            world.disk.tables.0.insert(marker, malformed());
+        }
+        world.reopen();
+        while let Some(event) = world.pending("a").into_iter().next() {
+            let cancels = event.program == name("heavy") && event.payload.to_string().contains("a2");
+            let effects = ["early", "late"].map(|key| Effect::Cancel { key: key.into() });
+            world.handle_next("a", Ok(json("1")), if cancels { effects.into() } else { vec![] });
+        }
+        let sent = world.outbox("a", "b");
+        let sent =
+            Vec::from_iter(sent.iter().filter_map(|row| Some(row.parcel.letter()?.1.payload.to_string())));
+        assert_eq!(sent, ["1"], "{are_queued:?}");
+        assert_eq!(world.keys(Table::Queues, "a", 'u'), []);
+    }
+}
+
+#[test]
 fn a_value_is_merged_with_a_commit_that_its_holder_has_not_seen_only_if_that_touches_it() {
     for (doc, is_merged) in [("old", true), ("other", false)] {
         let world = &mut World::new(Mode::Warm);

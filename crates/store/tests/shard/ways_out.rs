@@ -124,6 +124,29 @@ fn the_poster_of_an_event_that_is_set_aside_is_told_that_it_has_failed() {
 }
 
 #[test]
+fn a_retry_whose_row_is_never_read_again_does_not_show_as_accepted_later() {
+    for is_malformed in [false, true] {
+        let world = &mut with_a_question();
+        let id = world.post("b").id;
+        world.handle_next("b", failed(EventErrorCode::HandlerThrew), vec![]);
+        world.ok("b", Request::RetryFailure(id.clone()));
+        if is_malformed {
+            crate::damage::spoil(world, Table::Queues, "b", 'e');
+            world.handle_next("b", failed(EventErrorCode::NoHandler), vec![]);
+        } else {
+            let row = [&b"b\0e"[..], &world.pending("b")[0].seq.to_be_bytes()].concat();
+            set_row_aside(world, String::from_utf8(row).unwrap().leak());
+        }
+        let stand_in = world.failures("b").remove(0).id;
+        for _ in 0..100 {
+            world.pass(3_600_000);
+        }
+        assert_eq!(told(world, &stand_in, "ann"), Err(ErrorCode::NotFound));
+        assert_eq!(told(world, &id, "ann"), Ok(Some(Err(EventErrorCode::LoadFailed))));
+    }
+}
+
+#[test]
 fn an_event_that_becomes_unreadable_while_another_is_set_aside_is_not_lost() {
     for scans in 1..12 {
         let world = &mut with_a_question();

@@ -125,8 +125,7 @@ impl Edit<'_, part::Triggers> {
             }
             Ok(None) => None,
             Err(Problem::Malformed(kind)) => {
-                let through = self.header.seq;
-                self.timers().fire_timers_without_marker(through)?;
+                self.timers().queue_lost_markers(at.commit)?;
                 self.outcomes().report_loss(kind).map(|()| None)?
             }
             Err(problem) => return Err(problem),

@@ -251,12 +251,31 @@ impl Edit<'_, part::Timers> {
         Ok(())
     }
 
-    /// Returns the seq in its id, which its timers wait under. A deferred marker has been given one before.
+    /// Returns the seq in its id, which its timers wait under. Those of a deferred marker, which was `given` one before, move
+    /// to its place in the queue, since that is all that an unreadable row tells.
     pub(in crate::rules) fn queue_marker(&mut self, program: &Name, given: Option<Seq>) -> Result<Seq> {
         let marker = self.new_event(program.clone(), MARKER_STREAM.into(), Json::NULL, Source::Timers);
-        let seq = given.unwrap_or(marker.seq);
+        let seq = match given {
+            Some(given) if !self.move_due_timers(given, marker.seq)? => given,
+            _ => marker.seq,
+        };
         let id = EventId::Local { space: self.space().clone(), seq, leadership: self.setting.leadership };
         self.queue().accept(Event { id, ..marker }).map(|()| seq)
+    }
+
+    /// False if they stay, since none is stored or one is malformed.
+    fn move_due_timers(&mut self, from: Seq, to: Seq) -> Result<bool> {
+        let mut rows = Vec::new();
+        self.stored.scan(&DUE_TIMERS, &Span::under(&from), |key, row| {
+            rows.push(pair_in(key).zip(DUE_TIMERS.decode(row).ok()));
+            Ok(true)
+        })?;
+        let rows: Vec<_> = Option::from_iter(rows).unwrap_or_default();
+        for (key @ (_, place), due) in &rows {
+            self.delete(&DUE_TIMERS, key);
+            self.put(&DUE_TIMERS, &(to, *place), due);
+        }
+        Ok(!rows.is_empty())
     }
 
     /// Fires the timers behind this marker whose keys still name them.

@@ -7,10 +7,10 @@ use tidewell_model::storage::Period;
 use tidewell_model::trace::Spent;
 use tidewell_model::{Cause, EventError, Millis, Name, Seq, Text};
 
-use super::queue::{malformed_row_error, stand_in};
+use super::queue::{is_stand_in, malformed_row_error, stand_in};
 use super::set_aside::unreadable_event_error;
 use crate::format::rows::{Conclusion, EVENTS, OLD_OUTCOMES, RECEIPTS, Receipt, outcomes};
-use crate::format::{Header, Reader, ShortId};
+use crate::format::{Header, Reader, ShortId, Span};
 use crate::part;
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
@@ -134,6 +134,9 @@ impl Edit<'_, part::Outcomes> {
     ) -> Result<()> {
         self.note_outcome(event, &outcome, spent);
         self.answer_sender(event, &outcome)?;
+        if is_stand_in(event) {
+            self.end_retry_at(event.seq, (&outcome, commit_seq));
+        }
         match &outcome {
             Err(error) if event.is_failed_by(error) => self.failures().list_failed_event(event, error),
             _ => {
@@ -148,6 +151,21 @@ impl Edit<'_, part::Outcomes> {
         }
         self.keep_outcome(event, outcome, commit_seq);
         Ok(())
+    }
+
+    /// The row that cannot be read may be a retry's, whose receipt would show it as pending for good. The receipt keeps the
+    /// outcome until the row is taken back or given up. One that cannot be read either must not hold the queue up.
+    fn end_retry_at(&mut self, seq: Seq, (outcome, commit_seq): (&Outcome, Seq)) {
+        let mut found = None;
+        _ = self.stored.scan(&RECEIPTS, &Span::all(), |key, row| {
+            let receipt = RECEIPTS.decode(row).ok().filter(|it| it.seq == seq && it.finished.is_none());
+            found = receipt.map(|it| (key.to_vec(), it));
+            Ok(found.is_none())
+        });
+        if let Some((key, receipt)) = found {
+            let finished = Some((outcome.clone(), commit_seq));
+            self.write(&RECEIPTS, &&key[..], Some(&Receipt { finished, ..receipt }));
+        }
     }
 
     pub(in crate::rules) fn keep_outcome(&mut self, event: &Event, outcome: Outcome, commit_seq: Seq) {
