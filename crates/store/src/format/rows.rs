@@ -410,13 +410,24 @@ pub struct FailureRow {
 }
 
 impl FailureRow {
+    /// The program of this space that has brought it about, if that is known.
+    pub fn author(&self) -> Option<&Name> {
+        match &self.again {
+            Again::Letter { sender, .. } | Again::LetterFor { sender, .. } | Again::Replied { sender } => {
+                Some(sender)
+            }
+            Again::Timer(timer) => Some(&timer.sender),
+            _ => self.failure.target.is_none().then_some(&self.failure.program),
+        }
+    }
+
     pub fn listed(self, number: u64) -> ListedFailure {
         // For effects that are lost or unreadable.
         let is_stand_in = self.failure.stream.is_empty() && self.failure.target.is_some();
         ListedFailure {
             number,
             failure: self.failure,
-            replied: matches!(self.again, Again::Never) && !is_stand_in,
+            replied: matches!(self.again, Again::Never | Again::Replied { .. }) && !is_stand_in,
             cause: self.cause,
         }
     }
@@ -447,6 +458,10 @@ pub enum Again {
         target: Name,
         tenant: tidewell_model::Tenant,
         stream: Name,
+    },
+    /// As `Never`, for a send by this program. From version 7.
+    Replied {
+        sender: Name,
     },
     /// From format 1, which did not record whether the sender had a reply. It is only ever read.
     #[serde(skip)]

@@ -411,6 +411,60 @@ fn a_program_that_is_cut_off_bounces_other_spaces_sends_and_stops_no_other_progr
 }
 
 #[test]
+fn the_sends_of_a_confined_program_that_fail_take_none_of_the_owners_room() {
+    let cases = [("a", 0), ("b", 0), ("b", 1_000)];
+    for ((target, delay_ms), asks) in cases.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let world = &mut limited(Mode::Warm);
+        world.drive(|shard, context| shard.raise_version(context, tidewell_model::version::SEVENTH));
+        confine(world, "q", &["doc"]);
+        let reply_to = reply_to().filter(|_| asks);
+        let letter = Letter { reply_to, ..letter("nobody", &text(LIMIT / 50)) };
+        for round in 0..25 {
+            world.put("a", "doc", &round.to_string());
+            // One that is delayed is found to be forbidden.
+            let send = Effect::Send { target: name(target), letter: letter.clone(), delay_ms, key: None };
+            world.handle_next("a", Ok(json("1")), vec![send]);
+            world.pass(3_000);
+            world.drain("a", target);
+            world.drain(target, "a");
+            run_replies(world);
+        }
+        assert!(stored_bytes(world) > LIMIT / 2);
+        let taken = (0..30).take_while(|n| takes_a_write(world, &format!("own/{n}"), LIMIT / 10)).count();
+        assert!((9..=12).contains(&taken), "{target} {delay_ms} {asks}: {taken}");
+    }
+}
+
+#[test]
+fn many_small_bounces_of_a_confined_program_take_none_of_the_owners_room_on_their_way_or_after() {
+    let world = &mut limited(Mode::Warm);
+    finalize(world);
+    confine(world, "q", &["doc"]);
+    world.put("a", "doc", "1");
+    let letter = Letter { stream: name(&"x".repeat(128)), ..letter("q", "1") };
+    world.handle_next("a", Ok(json("1")), vec![send("a", letter); 3_000]);
+    let letters = world.outbox("a", "a");
+    world.deliver("a", "a", &letters);
+    for round in 0..300 {
+        assert!(takes_a_write(world, "own", round), "{round}");
+    }
+    assert!(stored_bytes(world) > LIMIT * 3 / 2);
+    let is_taken = |n: &usize| {
+        // So many rows take a while to count.
+        world.pass(3_000);
+        takes_a_write(world, &format!("own/{n}"), LIMIT / 10)
+    };
+    let taken = (0..30).take_while(is_taken).count();
+    assert!((9..=12).contains(&taken), "{taken}");
+}
+
+fn run_replies(world: &mut World) {
+    while !world.pending("a").is_empty() {
+        world.handle_next("a", Ok(json("1")), vec![]);
+    }
+}
+
+#[test]
 fn a_dismissal_takes_away_no_missed_changes_that_its_failure_did_not_show() {
     let world = &mut with_confined_triggers();
     confine(world, "q", &["doc"]);

@@ -8,6 +8,7 @@ use tidewell_model::event::{Event, EventId, EventStatus, Failure, Outcome, Sourc
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{Letter, Parcel, RowPlace};
 use tidewell_model::run::Seed;
+use tidewell_model::version::SEVENTH;
 use tidewell_model::{Cause, ErrorCode, EventError, EventErrorCode, Json, Name, Seq, Text};
 
 use super::outcomes::is_foreign;
@@ -52,7 +53,7 @@ impl Edit<'_, part::Failures> {
     ) {
         let id = EventId::Effect { source: self.space().clone(), target: target.clone(), place };
         let again = match (reply_to, tenant, sender.clone(), target.clone(), stream.clone()) {
-            (Some(_), ..) => Again::Never,
+            (Some(_), _, sender, ..) => self.replied_to(sender),
             (None, None, sender, target, stream) => Again::Letter { sender, target, stream },
             (None, Some(tenant), sender, target, stream) => {
                 Again::LetterFor { sender, target, tenant, stream }
@@ -65,6 +66,10 @@ impl Edit<'_, part::Failures> {
             again,
             cause,
         );
+    }
+
+    fn replied_to(&self, sender: Name) -> Again {
+        if self.setting.version >= SEVENTH { Again::Replied { sender } } else { Again::Never }
     }
 
     /// Lists a delayed send that its program no longer has the right to make.
@@ -81,7 +86,8 @@ impl Edit<'_, part::Failures> {
 
     fn list_timer(&mut self, timer: Timer, error: EventError, can_be_retried: bool) -> Result<()> {
         let Timer { target, letter: Letter { program, stream, payload, .. }, cause, .. } = timer.clone();
-        let again = if can_be_retried { Again::Timer(Box::new(timer)) } else { Again::Never };
+        let again =
+            if can_be_retried { Again::Timer(Box::new(timer)) } else { self.replied_to(timer.sender) };
         let id = if can_be_retried {
             self.effect_id(&target, None)?.0
         } else {
@@ -331,7 +337,9 @@ impl Edit<'_, part::Failures> {
                     format!("nothing is left of the events or effects that \"{id}\" tells of: dismiss it");
                 return Err(Problem::refused(ErrorCode::BadRequest, message));
             }
-            Again::Never if failure.error.code == EventErrorCode::Forbidden && failure.target.is_some() => {
+            Again::Never | Again::Replied { .. }
+                if failure.error.code == EventErrorCode::Forbidden && failure.target.is_some() =>
+            {
                 let message = format!(
                     "the failure \"{id}\" is final, since its sender had lost the right to send it: dismiss it"
                 );
@@ -344,7 +352,7 @@ impl Edit<'_, part::Failures> {
                 );
                 return Err(Problem::refused(ErrorCode::AlreadyReplied, message));
             }
-            Again::Never => {
+            Again::Never | Again::Replied { .. } => {
                 let message = format!(
                     "the failure \"{id}\" is final, since its sender has had the error as its reply: \
                      dismiss it, and have the sender send again"

@@ -1,18 +1,20 @@
-//! Each confined program's *account*: its failures, its pending events, the deferred changes that it is owed, and its
-//! indexes' notes. They take none of the owner's room. Each count of the space finds them anew, so no event pays for them.
+//! Each confined program's *account*: its failures, its pending events, the deferred changes that it is owed, the sends that
+//! are on their way back to it, and its indexes' notes. They take none of the owner's room. Each count of the space finds them
+//! anew, so no event pays for them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_model::event::Event;
+use tidewell_model::outbox::{OutboxRow, Parcel};
 use tidewell_model::storage::Table;
 use tidewell_model::version::SIXTH;
-use tidewell_model::{DocId, Name, Seq, mark};
+use tidewell_model::{DocId, EventErrorCode, Name, Seq, mark};
 
-use crate::format::decode;
 use crate::format::rows::{
-    BURDEN, Burden, CUT_OFF, CutOff, DEFERRED_CHANGES, EVENTS, FAILURES, FailureRow, HEAVY, Heavy, INDEXES,
-    Size, ValueChange,
+    BURDEN, Burden, CUT_OFF, Conclusion, CutOff, DEFERRED_CHANGES, DUE_TIMERS, DueTimer, EVENTS, FAILURES,
+    FailureRow, HEAVY, Heavy, INDEXES, OUTBOX, Size, ValueChange, outcomes,
 };
+use crate::format::{decode, encoded_size};
 use crate::part;
 use crate::problem::{Result, absent_if_malformed};
 use crate::rules::Edit;
@@ -48,6 +50,12 @@ pub(super) struct Account {
     pending: u64,
     deferred: u64,
     notes: u64,
+    /// In the outbox: its sends to itself, and those that this space has refused.
+    returning: u64,
+    /// Its timers that wait behind a marker.
+    due: u64,
+    /// How many of its sends are returning or have failed.
+    sends: u64,
 }
 
 /// What a count has found so far, of any program.
@@ -58,6 +66,10 @@ pub(super) struct Accounts {
     pub deferred: u64,
     /// The deferred changes that are not yet charged to their followers.
     changes: Vec<(DocId, u64)>,
+    /// How many sends are returning or have failed.
+    sends: u64,
+    /// These name no sender, so they are divided as those sends are.
+    outcomes_of_sends: u64,
 }
 
 impl Accounts {
@@ -65,16 +77,37 @@ impl Accounts {
         self.by_program.entry(program).or_default()
     }
 
-    pub fn charge(&mut self, table: Table, key: &[u8], row: &[u8], bytes: u64) -> Option<()> {
+    pub fn charge(&mut self, space: &Name, table: Table, key: &[u8], row: &[u8], bytes: u64) -> Option<()> {
         if DEFERRED_CHANGES.own_key(table, key).is_some() {
             self.changes.push((decode::<ValueChange>(row)?.id, bytes));
         } else if EVENTS.own_key(table, key).is_some() {
             self.of(decode::<Event>(row)?.program).pending += bytes;
+        } else if let Some(key) = OUTBOX.own_key(table, key) {
+            key.strip_prefix(space.as_bytes())?.strip_prefix(&[0])?;
+            let parcel = decode::<OutboxRow>(row)?.parcel;
+            let sender = match &parcel {
+                Parcel::Bounce { sender, .. } => sender,
+                _ => parcel.letter().filter(|(sender, letter)| **sender == letter.program)?.0,
+            };
+            let account = self.of(sender.clone());
+            (account.returning, account.sends) = (account.returning + bytes, account.sends + 1);
+            self.sends += 1;
         } else if FAILURES.own_key(table, key).is_some() {
-            // One with a target is a send that has come back, which is not its addressee's.
-            let failure =
-                decode::<FailureRow>(row).map(|row| row.failure).filter(|it| it.target.is_none())?;
-            self.of(failure.program).failed += bytes;
+            let row = decode::<FailureRow>(row)?;
+            let is_a_send = row.failure.target.is_some();
+            self.sends += u64::from(is_a_send);
+            let account = self.of(row.author()?.clone());
+            account.sends += u64::from(is_a_send);
+            // A send's id has a row too, and no run was asked to find room for that.
+            let of_its_id = if is_a_send { encoded_size(&row.failure.id) + key.len() } else { 0 };
+            account.failed += bytes + of_its_id as u64;
+        } else if DUE_TIMERS.own_key(table, key).is_some() {
+            self.of(decode::<DueTimer>(row)?.timer.sender).due += bytes;
+        } else if let Some(period) = table.period() {
+            outcomes().of(period).own_key(table, key).filter(|_| self.sends > 0)?;
+            let code = decode::<Conclusion>(row)?.into_outcome().err()?.code;
+            let is_a_sends = matches!(code, EventErrorCode::Undeliverable | EventErrorCode::Forbidden);
+            self.outcomes_of_sends += if is_a_sends { bytes } else { 0 };
         } else {
             let id = DocId::index_row(str::from_utf8(INDEXES.own_key(table, key)?).ok()?);
             self.of(Name::new(id.program().filter(|_| id.is_note_of_index())?).ok()?).notes += bytes;
@@ -135,7 +168,7 @@ impl Edit<'_, part::Quota> {
         for (program, bytes) in self.triggers().bytes_by_trigger(&std::mem::take(&mut found.changes))? {
             found.of(program.clone()).deferred += if owed.contains_key(&program) { bytes } else { 0 };
         }
-        let mut burden = Burden { events: 0, deferred: found.deferred };
+        let (mut burden, mut returning) = (Burden { events: 0, deferred: found.deferred }, 0);
         for (program, account) in &found.by_program {
             // Removing a program must not make its space full.
             let is_confined = match absent_if_malformed(self.program(program))? {
@@ -143,13 +176,18 @@ impl Edit<'_, part::Quota> {
                 None => self.programs().was_removed_confined(program)?,
             };
             if is_confined {
-                burden.events += account.failed + account.pending + account.notes;
+                burden.events += account.failed + account.pending + account.notes + account.due;
+                burden.events +=
+                    found.outcomes_of_sends.checked_div(found.sends).unwrap_or(0) * account.sends;
+                returning += account.returning;
                 confined.push((program.clone(), *account));
             } else if owed.contains_key(program) {
                 // It has been set free, so only the limit bounds what it is owed.
                 burden.deferred = 0;
             }
         }
+        // Like deferred changes, they are part of the outbox.
+        burden.deferred += returning;
         Ok((burden, confined))
     }
 
@@ -160,8 +198,8 @@ impl Edit<'_, part::Quota> {
         let mut heavy =
             Heavy { pending: accounts.iter().map(|(_, it)| it.pending).sum(), ..Heavy::default() };
         let mut cut_off = CutOff { programs: BTreeSet::new(), ..before.cut_off };
-        for (program, Account { failed, pending, deferred, .. }) in accounts.iter().cloned() {
-            let bytes = failed + pending + deferred;
+        for (program, Account { failed, pending, deferred, returning, .. }) in accounts.iter().cloned() {
+            let bytes = failed + pending + deferred + returning;
             // What was written during the count may have come before clients were refused.
             let most = before.heavy.as_ref().and_then(|it| *it.programs.get(&program)?);
             let most = is_crowded.then(|| most.unwrap_or(bytes + size.written + allowance));

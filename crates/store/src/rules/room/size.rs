@@ -4,9 +4,9 @@
 //! its last count, and all that it has written since. Only when that passes the limit are its rows counted,
 //! and only a count can make it full.
 
-use tidewell_model::mark;
 use tidewell_model::request::Response;
 use tidewell_model::storage::{Scan, Table};
+use tidewell_model::{Name, mark};
 
 use super::accounts::Accounts;
 use crate::format::rows::{
@@ -51,7 +51,7 @@ pub struct Count {
 
 impl Count {
     /// `key` is what follows the space's name.
-    fn add(&mut self, table: Table, key: &[u8], row: &[u8], bytes: u64) {
+    fn add(&mut self, space: &Name, table: Table, key: &[u8], row: &[u8], bytes: u64) {
         let is_in = |places: &[(Table, u8)]| key.first().is_some_and(|&tag| places.contains(&(table, tag)));
         // No user can delete these, and each kind has a bound of its own.
         if is_in(&[CHANGES.place(), LOGS.place()]) || is_usage(table, key) {
@@ -70,7 +70,7 @@ impl Count {
         ]) {
             self.found.outbox += bytes;
         }
-        self.accounts.charge(table, key, row, bytes);
+        self.accounts.charge(space, table, key, row, bytes);
     }
 }
 
@@ -195,7 +195,13 @@ impl Edit<'_, part::Quota> {
             let start = count.cursor.take().map_or(prefix.to_vec(), |key| [&key[..], &[0]].concat());
             let rest = Scan { table, start: &start, end: Some(&end), reverse: false };
             self.stored.view.scan(rest, &mut |key, row| {
-                count.add(table, &key[prefix.len()..], row, (key.len() + row.len()) as u64);
+                count.add(
+                    self.stored.space,
+                    table,
+                    &key[prefix.len()..],
+                    row,
+                    (key.len() + row.len()) as u64,
+                );
                 budget = budget.saturating_sub(row.len().max(COST_OF_A_ROW));
                 count.cursor = (budget == 0).then(|| key.to_vec());
                 budget > 0
