@@ -6,6 +6,6 @@
 
 **Fix.** A client's listing shows that refusal as the value's `error`, with the listing's seq as its version, beside the other values.
 
-**Left.** A read by id, a watch and a run that ask for that value are still refused, with its program's name.
+**Replaced.** A read by id, a watch and a run were still refused, and that version could go back. The value now [holds the error](a-confined-value-without-room-failed-the-owners-runs.md).
 
 **Test.** `a_listing_shows_the_refusal_of_a_confined_value_…`.

@@ -119,6 +119,11 @@ fn a_confined_programs_runs_leave_room_for_everyone_else() {
     eventually("its write", || (space.get("docs/own/note").status == 200).then_some(()));
 }
 
+fn lacks_room(space: &Space, value: &str) -> bool {
+    let reply = space.get(&format!("docs/{value}"));
+    reply.status == 422 && reply.fails(422, "derived_error").contains("no room to grow")
+}
+
 #[test]
 fn so_do_its_derived_values_and_indexes() {
     let space = small_space();
@@ -132,7 +137,7 @@ fn so_do_its_derived_values_and_indexes() {
     );
     let ask = || Some(space.send("POST programs/p/queries/count", "null")).filter(|it| it.status != 503);
     assert_contains(eventually("an answer", ask).is(422), "confined to three quarters");
-    assert!((0..60).filter(|n| space.get(&format!("docs/@p/v{n}")).status == 413).count() > 40);
+    assert!((0..60).filter(|n| lacks_room(&space, &format!("@p/v{n}"))).count() > 40);
     assert_owner_has_room(&space);
 }
 
@@ -141,7 +146,7 @@ fn a_confined_programs_derived_value_goes_on_once_the_owner_has_made_room() {
     let space = small_space();
     ["a", "b"].iter().for_each(|id| _ = space.put(id, json!("x".repeat(800_000))));
     deploy_confined(&space, "derive: { v: () => 'x'.repeat(3e5) }");
-    eventually("a refusal", || (space.get("docs/@p/v").status == 413).then_some(()));
+    eventually("a refusal", || lacks_room(&space, "@p/v").then_some(()));
     space.delete("docs/a").is(200);
     eventually("the value", || (space.get("docs/@p/v").status == 200).then_some(()));
 }

@@ -103,6 +103,7 @@ impl Deriver<'_> {
             self.scheduler.end_job(self.view, job);
         }
         self.graph.set_inputs(self.view, ix, &[]);
+        self.graph.refused.remove(&ix);
         self.mark_clean(ix);
         self.view.cache_mut()[ix].node = None;
         self.graph.removed.extend((!id.is_index()).then(|| id.clone()));

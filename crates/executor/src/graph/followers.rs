@@ -10,9 +10,12 @@ use crate::cache::{CellIx, Status, StoredNode};
 use crate::loader::{Waiter, Want};
 use crate::scheduler::job::{Task, Wait};
 use crate::view::View;
+use crate::view::triggers::WantedBy;
 
 /// As long as an outage is waited for.
 const PATIENCE: Millis = 12_000;
+/// For values that only confined programs follow.
+const PATIENCE_FOR_CONFINED: Millis = 100;
 const VERY_SLOW_LOAD: Millis = 500;
 /// A timer that is this late shows that the node itself has stood still, which makes any load seem slow.
 const STANDSTILL: Millis = 1_000;
@@ -25,6 +28,8 @@ pub struct Followers {
     pub are_awaited: bool,
     /// While the store may hold all writes for the followed values: when to go on without those whose loads are slow.
     pub patience_ends_at: Option<Millis>,
+    /// When to go on without those that only confined programs follow, whatever they wait for.
+    pub confined_give_way_at: Option<Millis>,
     /// The last wave has said that they are current.
     pub(super) are_said_current: bool,
 }
@@ -45,7 +50,11 @@ impl Graph {
                 || cell.node.as_ref().map_or(is_sent, |node| match node.stuck {
                     true => cell.ledger.stored == StoredNode::Stuck,
                     false => {
-                        node.status == Status::Clean && is_sent && cell.ledger.stored < StoredNode::Stale
+                        let is_marked_so = match self.refused.contains(&ix) {
+                            true => cell.ledger.stored == StoredNode::Stuck,
+                            false => cell.ledger.stored < StoredNode::Stale,
+                        };
+                        node.status == Status::Clean && is_sent && is_marked_so
                     }
                 })
         };
@@ -85,6 +94,33 @@ impl Graph {
     /// The store may now hold writes until the followed values are current.
     pub fn begin_patience(&mut self, view: &View, now: Millis) {
         self.set_patience((!view.triggers().is_empty()).then_some(now + PATIENCE));
+    }
+
+    /// After a cut. Until a wave has the followed values current, the store holds up writes of the other kind.
+    pub fn time_confined_followers(&mut self, view: &View, now: Millis) {
+        let are_in_the_way =
+            !self.followers.are_said_current && self.behind_for_confined(view).next().is_some();
+        let at = &mut self.followers.confined_give_way_at;
+        *at = are_in_the_way.then(|| at.unwrap_or(now + PATIENCE_FOR_CONFINED));
+    }
+
+    /// For a client's change. A write that waits holds back all of the other kind, so none has waited yet.
+    pub fn put_off_giving_way(&mut self) {
+        self.followers.confined_give_way_at = None;
+    }
+
+    /// The values that only confined programs follow, and that are neither current nor stuck.
+    fn behind_for_confined(&self, view: &View) -> impl Iterator<Item = CellIx> {
+        let members = view.triggers().confined_prefixes().flat_map(|prefix| {
+            let span = Span::of(&IdRange::under(prefix.clone()));
+            self.members.range::<str, _>(span.bounds())
+        });
+        let is_behind = |(id, ix): &(&DocId, &CellIx)| {
+            view.cache()[**ix].node.as_ref().is_some_and(|it| !it.stuck && it.status != Status::Clean)
+                && !id.is_index()
+                && view.triggers().who_wants(id) == WantedBy::ConfinedOnly
+        };
+        members.filter(is_behind).map(|(_, ix)| *ix)
     }
 
     pub fn set_patience(&mut self, ends_at: Option<Millis>) {
@@ -137,6 +173,15 @@ impl Deriver<'_> {
         });
         let waiters = slow.into_iter().map(|id| self.scheduler[id].waiter(id)).collect();
         self.count_followed_as_stuck(now, waiters);
+    }
+
+    /// They count as stuck, and are computed all the same. Their next change is a gap if a write of the other kind comes first.
+    pub fn go_on_without_confined_followers(&mut self, now: Millis) {
+        self.graph.followers.confined_give_way_at = None;
+        for ix in Vec::from_iter(self.graph.behind_for_confined(self.view)) {
+            self.mark_stuck(ix, now);
+            self.graph.enqueue(self.view, ix);
+        }
     }
 
     fn count_followed_as_stuck(&mut self, now: Millis, waiters: Vec<Waiter>) {

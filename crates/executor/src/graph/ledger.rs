@@ -139,7 +139,13 @@ impl Graph {
 
     fn mark_for(&self, view: &View, ix: CellIx) -> StoredNode {
         let is_stuck = view.cache()[ix].node.as_ref().is_some_and(|node| node.stuck);
-        if is_stuck && view.is_followed(ix) { StoredNode::Stuck } else { StoredNode::Stale }
+        let waits = is_stuck || self.refused.contains(&ix);
+        if waits && view.is_followed(ix) { StoredNode::Stuck } else { StoredNode::Stale }
+    }
+
+    /// Whether the next holder must compute it again.
+    fn is_stale(&self, view: &View, ix: CellIx) -> bool {
+        view.status_of(ix) == Status::Dirty || self.refused.contains(&ix)
     }
 
     fn stale_mark(&self, view: &mut View, ix: CellIx, part: &mut DerivedPart) -> Option<DerivedUpdate> {
@@ -261,7 +267,8 @@ impl Graph {
             }
         }
         self.builds.if_used(|it| part.updates.append(&mut it.take_rows(view.cache())));
-        part.stale_count = if part.lacks_marks { ALL_STALE } else { part.stale_count + self.dirty_count };
+        let stale_count = part.stale_count + self.dirty_count + self.refused.len() as u64;
+        part.stale_count = if part.lacks_marks { ALL_STALE } else { stale_count };
         part.followed_are_current = part.stale_count == 0 || self.followed_are_current(view);
         let was_all_stale = std::mem::replace(&mut self.is_said_all_stale, part.stale_count == ALL_STALE);
         let were_current = std::mem::replace(&mut self.followers.are_said_current, part.followed_are_current);
@@ -296,10 +303,24 @@ impl Graph {
         let fits = if ledger.value_changed || ledger.inputs_changed || !node.logs.is_empty() {
             is_within_limits
         } else {
-            let is_marked_so = (ledger.stored >= StoredNode::Stale) == (node.status == Status::Dirty);
+            let is_marked_so = (ledger.stored >= StoredNode::Stale) == self.is_stale(view, ix);
             is_marked_so || part.fits_mark(cell.id.size() + ledger.stored_bytes as usize)
         };
-        if fits { self.update(view, ix, part) } else { self.postponement(view, ix, part) }
+        match fits {
+            true if self.refused.contains(&ix) => self.refusal(view, ix, part),
+            true => self.update(view, ix, part),
+            false => self.postponement(view, ix, part),
+        }
+    }
+
+    /// A followed value that is refused is marked as stuck once its error is stored, since it can change without any write.
+    fn refusal(&mut self, view: &mut View, ix: CellIx, part: &mut DerivedPart) -> Option<DerivedUpdate> {
+        let update = self.update(view, ix, part).or_else(|| self.stale_mark(view, ix, part));
+        if view.cache()[ix].ledger.stored < self.mark_for(view, ix) {
+            view.cache_mut()[ix].ledger.listed = true;
+            self.keep_listed(ix, 0);
+        }
+        update
     }
 
     /// For a clean node whose value must follow in a later wave.
@@ -323,7 +344,7 @@ impl Graph {
     }
 
     fn update(&self, view: &mut View, ix: CellIx, part: &mut DerivedPart) -> Option<DerivedUpdate> {
-        let stale = view.status_of(ix) == Status::Dirty;
+        let stale = self.is_stale(view, ix);
         let stored =
             if stale { view.cache()[ix].ledger.stored.max(StoredNode::Stale) } else { StoredNode::Fresh };
         let cell = &mut view.cache_mut()[ix];

@@ -136,6 +136,7 @@ impl Deriver<'_> {
     /// Takes the result of an evaluation. Its readers are not clean, so marks need go no further.
     pub fn set_derived(&mut self, ix: CellIx, value: DerivedValue, inputs: &[Edge], logs: Vec<LogLine>) {
         let value = Some(value);
+        self.graph.refused.remove(&ix);
         self.graph.followers.has_a_value_to_catch |= self.view.node(ix).missed_waves > 0;
         self.graph.set_inputs(self.view, ix, inputs);
         self.graph.unsent_bytes += logs.size();
@@ -171,6 +172,9 @@ impl Deriver<'_> {
             self.graph.dirty_indexes -= usize::from(self.view.cache()[ix].is_index());
         }
         self.graph.on_node_at_rest(self.view, ix);
+        if !self.graph.refused.is_empty() && self.view.cache()[ix].is_index() {
+            self.retry_refused_readers_of(ix);
+        }
         if was_waiting {
             self.graph.stuck_retries = 0;
             self.graph.probe_stuck_nodes(self.view);

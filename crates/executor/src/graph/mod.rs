@@ -16,7 +16,7 @@ pub mod large_values;
 pub mod ledger;
 mod marks;
 mod newborn;
-mod no_room;
+pub mod no_room;
 mod witness;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -73,6 +73,8 @@ pub struct Graph {
     stuck_retries: u32,
     retry_at: Option<Millis>,
     stop: Option<no_room::Stop>,
+    /// The values that hold an error for lack of room.
+    refused: BTreeSet<CellIx>,
     followers: followers::Followers,
     newborn: Rare<witness::Witness>,
 }

@@ -271,17 +271,8 @@ impl Answerer<'_> {
         Ok(Some(Docs { seq: self.view.seq(), docs: docs.collect(), more }))
     }
 
-    /// For one that is in an answer. Only a listing has any that is not current, with an error that no wave stores.
-    fn is_refused_value(&self, ix: CellIx) -> bool {
-        self.view.status_of(ix) != crate::cache::Status::Clean
-    }
-
     fn version_of(&self, id: &DocId) -> Seq {
-        let ix = self.view.cache().find(id);
-        if ix.is_some_and(|ix| self.is_refused_value(ix)) {
-            return self.view.seq();
-        }
-        let cell = ix.map(|ix| &self.view.cache()[ix]);
+        let cell = self.view.cache().find(id).map(|ix| &self.view.cache()[ix]);
         cell.filter(|cell| cell.pending().is_none()).map_or(UNCOMMITTED, |cell| cell.version())
     }
 
@@ -298,9 +289,7 @@ impl Answerer<'_> {
             let docs = self.evaluate_query(cx, id).map_err(|lacks| blocked.push((id, lacks)));
             let Ok(Some(docs)) = docs else { continue };
             let is_postponed = |id: &DocId| {
-                self.view.cache().find(id).is_some_and(|ix| {
-                    self.view.cache()[ix].ledger.value_changed && !self.is_refused_value(ix)
-                })
+                self.view.cache().find(id).is_some_and(|ix| self.view.cache()[ix].ledger.value_changed)
             };
             if docs.docs.iter().map(|(id, _)| id).chain(self.removals_seen(id)).any(is_postponed) {
                 mark!("a read waits for a value that did not fit in the wave");

@@ -16,6 +16,7 @@ impl Space {
         if is_paced {
             self.graph.begin_pacing(&self.view);
         }
+        self.graph.put_off_giving_way();
         self.take_in_change(cx, change);
         // No new value will bring a wave about.
         if is_paced && self.graph.commits_await_only_a_wave(&self.view) {

@@ -7,7 +7,6 @@
 use std::sync::Arc;
 
 use tidewell_model::limits::NO_ROOM_TO_GROW;
-use tidewell_model::request::Selection;
 use tidewell_model::wave::{IdRange, Lack};
 use tidewell_model::{EventError, EventErrorCode, mark};
 
@@ -16,6 +15,7 @@ use super::finish::failed;
 use crate::cache::{Edge, JobId};
 use crate::context::Context;
 use crate::graph::CYCLE;
+use crate::graph::no_room::NO_SHARE;
 use crate::loader::{Waiter, Want};
 use crate::scheduler::host::Lacks;
 use crate::scheduler::job::{OnStale, Task, Wait};
@@ -100,7 +100,7 @@ impl Space {
         }
     }
 
-    /// Ends the job of a derived value or index, and fails all that wait for it.
+    /// Ends the job of a derived value or index, and fails all that wait for it, up to a confined program's value.
     pub(super) fn fail_for_room(&mut self, cx: &mut Context, id: JobId) {
         let Task::Derive(ix) = *self.scheduler[id].task() else {
             unreachable!("no other job stores a value")
@@ -130,6 +130,7 @@ impl Space {
         error: &EventError,
         last_job: JobId,
     ) {
+        let lacks_share = self.graph.is_for_lack_of_share(error);
         while let Some(waiter) = waiters.pop() {
             let Some(job) = self.scheduler.claim(waiter) else { continue };
             let (id, owner) = (waiter.job, job.owner(waiter.job));
@@ -138,23 +139,22 @@ impl Space {
             match *job.task() {
                 // What sent it to this load is no longer so.
                 _ if job.spoiled() => self.scheduler.wake(id, false),
+                Task::Derive(cell) if lacks_share && !self.view.cache()[cell].is_index() => {
+                    self.deriver().refuse_value(id, cell, cx.now);
+                }
                 Task::Derive(cell) => {
                     waiters.append(&mut self.scheduler.remove_job(&mut self.view, id).take_waiters());
                     mark!("a derived value is stuck on a failed load");
                     self.deriver().mark_stuck(cell, cx.now);
                 }
-                Task::Answer(ref query)
-                    if matches!(query.selection, Selection::List { .. })
-                        && self.graph.is_for_lack_of_share(error)
-                        && let Some(&Edge::Cell(cell)) = job.needs().front() =>
-                {
-                    job.attempt_mut().remember(cell, Err(Box::new(error.clone())));
-                    self.scheduler.wake(id, false);
-                }
                 _ if waits_for_stale && matches!(*job.wait(), Wait::Job(_)) => {
                     self.scheduler[owner].evaluate_stale_values_for_good();
                     self.scheduler.wake(id, false);
                 }
+                Task::Private { cell, .. } if lacks_share && self.view.cache()[cell].is_index() => {
+                    waiters.append(&mut self.scheduler.remove_job(&mut self.view, id).take_waiters());
+                }
+                Task::Private { .. } if lacks_share => self.finish(cx, id, failed(NO_SHARE.clone())),
                 // The store may have answered before this event or read was even made.
                 _ if owner > last_job => {
                     mark!("a run that joined a failing load tries for itself");

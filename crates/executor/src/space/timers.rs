@@ -15,7 +15,9 @@ enum Wakeup {
     Query,
     Watches,
     Stuck,
+    Refused,
     Patience,
+    Confined,
     Load,
     Rerun,
     Usage,
@@ -23,9 +25,12 @@ enum Wakeup {
 }
 
 /// When any is due, all act in this order, each on what is due of its own.
-const WAKEUPS: [Wakeup; 12] = {
+const WAKEUPS: [Wakeup; 14] = {
     use Wakeup::*;
-    [Repair, Wave, Contention, Rest, Query, Watches, Stuck, Patience, Load, Rerun, Usage, Idle]
+    [
+        Repair, Wave, Contention, Rest, Query, Watches, Stuck, Refused, Patience, Confined, Load, Rerun,
+        Usage, Idle,
+    ]
 };
 
 impl Space {
@@ -43,6 +48,8 @@ impl Space {
             Wakeup::Query => self.reads.used()?.next_deadline(),
             Wakeup::Watches => self.watches.used()?.next_timer_of_watches(&self.view, &self.scheduler, cx),
             Wakeup::Stuck => self.graph.retry_at(),
+            Wakeup::Refused => self.graph.refusals_end_at(),
+            Wakeup::Confined => self.graph.followers().confined_give_way_at,
             Wakeup::Patience => self.graph.followers().patience_ends_at,
             Wakeup::Load => self.view.loader().used()?.next_retry_at(),
             Wakeup::Rerun => self.scheduler.next_rerun_at(),
@@ -67,6 +74,11 @@ impl Space {
                 Wakeup::Watches if self.watches.is_used() => self.watches.on_timer_of_watches(&self.view, cx),
                 Wakeup::Stuck if is_due => self.graph.probe_stuck_nodes(&mut self.view),
                 Wakeup::Patience if is_due => self.deriver().go_on_without_slow_values(cx.now),
+                Wakeup::Refused if is_due => self.deriver().retry_refused_values(),
+                Wakeup::Confined if is_due => {
+                    self.deriver().go_on_without_confined_followers(cx.now);
+                    self.waves.send_no_later_than(cx.now);
+                }
                 Wakeup::Usage if is_due => self.tally.report_usage_if_old(&self.view, cx),
                 Wakeup::Idle if is_due => {
                     self.last_active = cx.now;
@@ -79,7 +91,9 @@ impl Space {
                 | Wakeup::Query
                 | Wakeup::Watches
                 | Wakeup::Stuck
+                | Wakeup::Refused
                 | Wakeup::Patience
+                | Wakeup::Confined
                 | Wakeup::Usage
                 | Wakeup::Idle => {}
             }

@@ -54,6 +54,7 @@ impl Space {
             && self.graph.awaits_stalled_index(&self.scheduler);
         let limits = self.cut_limits(cx);
         let derived = self.graph.cut_derived(&mut self.view, &mut self.scheduler, &limits);
+        self.graph.time_confined_followers(&self.view, cx.now);
         let keeps_turn = index_keeps_turn
             || self.wave_keeps_turn()
             || self.contention.turn_awaits_long_run(&self.view, &self.scheduler);

@@ -65,6 +65,11 @@ impl Triggers {
         self.prefixes.iter().filter(|(_, (_, free))| free.triggers > 0).map(|(prefix, _)| prefix)
     }
 
+    /// The others.
+    pub fn confined_prefixes(&self) -> impl Iterator<Item = &Text> {
+        self.prefixes.iter().filter(|(_, (_, free))| free.triggers == 0).map(|(prefix, _)| prefix)
+    }
+
     pub fn prefixes(&self) -> impl Iterator<Item = &Text> {
         self.prefixes.keys()
     }

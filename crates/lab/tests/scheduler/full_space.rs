@@ -5,6 +5,7 @@ use tidewell_model::index::{Ask, Key};
 use tidewell_model::request::{LoadFault, Refusal, Request, Selection};
 use tidewell_model::{ErrorCode, EventErrorCode, Json, Message};
 
+use crate::followers::{listed, told};
 use crate::language::{Op, get, id, increment, name, number, set};
 use crate::user::SPACE;
 use crate::world::{Setup, World};
@@ -192,11 +193,75 @@ fn a_listing_shows_the_refusal_of_a_confined_value_that_has_no_room_among_the_ot
         assert_eq!(values(&mut world), [Err(EventErrorCode::LimitExceeded), Ok(2 + n)]);
         world.run("p", increment("n"));
     }
-    assert!(world.try_read(SPACE, Selection::Ids(vec![id("@customer/v")])).is_err());
 
     world.commit(SPACE, (0..3).map(|n| (id(&format!("big/{n}")), None)).collect());
     world.run_for(70_000);
     assert_eq!(values(&mut world), [Ok(2), Ok(7)]);
+}
+
+fn read_one(world: &mut World, doc: &str) -> (u64, Result<u64, EventErrorCode>) {
+    let found = (0..10).find_map(|_| world.try_read(SPACE, Selection::Ids(vec![id(doc)])).ok());
+    let found = found.expect("the read is refused").docs.remove(0).1.unwrap();
+    (found.version, found.value.map(|it| number(&it)).map_err(|it| it.code))
+}
+
+#[test]
+fn the_owner_catches_the_error_of_a_confined_value_without_room_whose_version_only_rises() {
+    let faults: [fn(&mut World); 4] = [|_| (), World::change_leader, World::evict, |it| it.run_for(130_000)];
+    for (fault, shrinks) in faults.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut world = before_the_confined_share();
+        let guarded = vec![Op::Try(id("@customer/v"))];
+        world.deploy_following("own", &["@customer/"], vec![("v", guarded.clone())]);
+        world.settle();
+        let before = read_one(&mut world, "@customer/v");
+        fill_the_confined_share(&mut world);
+        world.put("gate", 2);
+        world.run_for(5_000);
+        let refused = read_one(&mut world, "@customer/v");
+        assert_eq!(refused.1, Err(EventErrorCode::LimitExceeded));
+
+        fault(&mut world);
+        world.run_for(5_000);
+        world.run("own", guarded.clone());
+        world.run("own", [increment("n"), guarded].concat());
+        assert!(read_one(&mut world, "@own/v").1.is_ok());
+        let again = read_one(&mut world, "@customer/v");
+        assert!(again.0 >= refused.0 && again.1 == refused.1);
+
+        match shrinks {
+            true => world.put("gate", 3),
+            false => world.commit(SPACE, (0..3).map(|n| (id(&format!("big/{n}")), None)).collect()),
+        };
+        world.run_for(70_000);
+        let (after, value) = (read_one(&mut world, "@customer/v"), 2 + u64::from(shrinks));
+        assert!(before.0 < refused.0 && again.0 < after.0);
+        assert_eq!((after.1, read_one(&mut world, "@own/v").1), (Ok(value), Ok(value)));
+        assert_eq!(told(&world), [(Some(1), None), (None, Some(value))]);
+    }
+}
+
+#[test]
+fn a_confined_value_that_finds_room_through_an_import_leaves_a_gap() {
+    let mut world = before_the_confined_share();
+    world.deploy_following("own", &["@customer/"], Vec::new());
+    fill_the_confined_share(&mut world);
+    world.put("gate", 2);
+    world.run_for(5_000);
+    world.commit_as(SPACE, (0..3).map(|n| (id(&format!("big/{n}")), None)).collect(), true);
+    world.run_for(70_000);
+    assert_eq!((told(&world), listed(&mut world)), (vec![(Some(1), None)], vec![(None, Some(2))]));
+}
+
+#[test]
+fn the_owner_catches_the_error_of_a_confined_value_whose_index_has_no_room() {
+    let mut world = beside_indexes_beyond_their_share();
+    world.put("docs/new", 100);
+    world.run_for(5_000);
+    let guarded = vec![Op::Try(id("@customer/all"))];
+    world.deploy("own", vec![("v", guarded.clone())]);
+    world.run("own", guarded.clone());
+    world.run("own", [increment("docs/newer"), guarded].concat());
+    assert!(read_one(&mut world, "@own/v").1.is_ok());
 }
 
 #[test]
@@ -215,7 +280,7 @@ fn beyond_its_share_a_confined_run_fails_for_its_result_unless_that_is_very_smal
 
 fn customers_total(world: &mut World) -> Option<u64> {
     let docs = world.try_read(SPACE, Selection::Ids(vec![id("@customer/all")])).ok()?.docs;
-    Some(number(&docs[0].1.clone().unwrap().value.unwrap()))
+    Some(number(&docs[0].1.clone().unwrap().value.ok()?))
 }
 
 /// Twenty indexes hold `docs/0` to `docs/9`. Deleting `big/0` to `big/7` gives them room again.

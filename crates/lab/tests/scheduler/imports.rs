@@ -538,6 +538,44 @@ fn a_confined_program_can_be_removed_while_values_are_behind_an_import_which_lea
     assert_eq!(world.failures().len(), 1);
 }
 
+#[test]
+fn values_that_only_confined_programs_follow_hold_up_no_write_before_or_after_an_import() {
+    for (is_import_first, moves) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut world = World::default();
+        let slow = vec![Op::Add(1), get("input"), Op::IfEven(vec![get("far")])];
+        let names = Vec::from_iter((0..30).map(|n| format!("v{n}")));
+        let values = names.iter().map(|it| (it.as_str(), slow.clone())).collect();
+        world.deploy_following("customer", &["@customer/"], values);
+        world.settle();
+        world.confine("customer", 0);
+        world.deploy_plain(&["own"]);
+        world.settle();
+        world.fault("far", LoadFault::Delay(5_000));
+        let call = world.commit_as(SPACE, vec![(id("input"), Some(Json::of(&1)))], is_import_first);
+        world.answer(call).unwrap();
+        moves.then(|| world.evict());
+        world.run_for(100);
+
+        let call = world.commit_as(SPACE, vec![(id("unrelated"), Some(Json::of(&1)))], !is_import_first);
+        let event = world.post("own", increment("count"));
+        world.run_for(400);
+        assert!(world.answers.get(&call).is_some_and(Result::is_ok), "{is_import_first} {moves}");
+        assert!(world.is_done(&event), "{is_import_first} {moves}");
+        world.settle();
+        assert_eq!((told(&world), listed(&mut world)), (vec![], vec![(Some(1), Some(2)); 30]));
+        world.finish();
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the write waits")]
+fn known_issue_a_confined_value_that_the_owner_follows_holds_up_writes_after_an_import() {
+    let mut world = with_a_confined_value_behind_an_import();
+    let call = world.commit(SPACE, vec![(id("other"), Some(Json::of(&1)))]);
+    world.run_for(5_000);
+    assert!(world.answers.get(&call).is_some_and(Result::is_ok), "known issue: the write waits");
+}
+
 /// `@customer/v` cannot take in an import for 11 s, which is too short for it to count as stuck.
 fn with_a_confined_value_behind_an_import() -> World {
     let mut world = World::default();

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use tidewell_model::event::{Event, EventId, Failure, Outcome, Source};
 use tidewell_model::feed::FeedItem;
+use tidewell_model::limits::NO_ROOM_TO_GROW;
 use tidewell_model::load::Loaded;
 use tidewell_model::outbox::Effect;
 use tidewell_model::request::{CodeRef, Docs, Refusal, Request, Response, Selection};
@@ -396,6 +397,9 @@ impl Replay<'_> {
         }
         self.told.after_wave();
         for (id, value, _) in wave.derived.iter().filter_map(DerivedUpdate::written) {
+            if self.lacks_share(id, value) {
+                continue;
+            }
             // Unless it may follow from the wave's writes, it is of the last state that the holder had seen.
             let at = if wave.writes.is_empty() || value.is_none() { wave.seen } else { seq };
             self.told.on_stored(id, (self.stored.get(id), value), at, &self.state, place);
@@ -410,7 +414,8 @@ impl Replay<'_> {
                 DerivedUpdate::Stuck { id } => assert!(
                     self.history.loads_may_fail
                         || self.history.impatient_waves.contains(&(wave.epoch, wave.number))
-                        || self.is_held_up(&id, wave),
+                        || self.is_held_up(&id, wave)
+                        || self.has_only_confined_followers(&id),
                     "{place}: {id} is stuck"
                 ),
                 DerivedUpdate::Remove { id } => drop(self.stored.remove(&id)),
@@ -421,6 +426,17 @@ impl Replay<'_> {
         if wave.stale_count == 0 && wave.seen >= self.last_change && self.state.is_small() {
             assert_eq!(self.stored, self.state.all_derived(), "{place}: stored derived values");
         }
+    }
+
+    /// The model has no limit of size.
+    fn lacks_share(&self, id: &DocId, value: Option<&DerivedValue>) -> bool {
+        id.program().is_some_and(|program| self.confined.iter().any(|it| it.as_str() == program))
+            && matches!(value, Some(Err(error)) if error.message.ends_with(NO_ROOM_TO_GROW))
+    }
+
+    fn has_only_confined_followers(&self, id: &DocId) -> bool {
+        let mut followers = self.state.triggers().filter(|(_, prefix)| is_under(id, prefix)).peekable();
+        followers.peek().is_some() && followers.all(|(program, _)| self.confined.contains(program))
     }
 
     /// Whether it is followed, and needs a document that a long outage keeps from it.
@@ -478,11 +494,10 @@ impl Replay<'_> {
         }
         assert!(ids.iter().eq(docs.docs.iter().map(|(id, _)| id)), "{place}: ids");
         for (id, found) in &docs.docs {
-            assert_eq!(
-                found.as_ref().map(|found| found.value.clone()),
-                self.state.get(id).unwrap(),
-                "{place}: {id}"
-            );
+            let value = found.as_ref().map(|found| found.value.clone());
+            if !self.lacks_share(id, value.as_ref()) {
+                assert_eq!(value, self.state.get(id).unwrap(), "{place}: {id}");
+            }
             assert!(found.iter().all(|found| found.version == self.versions[id]), "{place}: version of {id}");
         }
     }

@@ -119,13 +119,7 @@ impl RunHost<'_> {
         let Some(node) = &self.cache[ix].node else { return Source::Shared };
         let is_clean = node.status == Status::Clean;
         if self.attempt.writes.is_empty() || self.cache[ix].is_index() {
-            if is_clean && !self.lacks_own_entries(ix) {
-                return Source::Shared;
-            }
-            // A client's listing shows why a confined program's value cannot be had.
-            let overlay = self.attempt.overlay.as_ref().filter(|_| self.attempt.writes.is_empty());
-            let refusal = overlay.and_then(|it| it.values.get(&(0, ix)));
-            return refusal.cloned().map_or(Source::NotReady, Source::Private);
+            return if is_clean && !self.lacks_own_entries(ix) { Source::Shared } else { Source::NotReady };
         }
         let overlay = self.attempt.overlay.get_or_insert_default();
         if let Some(value) = overlay.values.get(&(self.attempt.write_count, ix)) {
