@@ -16,6 +16,8 @@ use crate::size::Size;
 pub struct Library {
     /// What has been asked for, and the loads that wait for it.
     pub waiting: BTreeMap<CodeHash, Vec<(SpaceId, Asked)>>,
+    /// Why the library has not given what the spare one is now asked for.
+    pub refusals: BTreeMap<CodeHash, tidewell_model::ApiError>,
     /// The code of the releases in force. `None` before the first map.
     pub in_force: Option<BTreeSet<CodeHash>>,
 }

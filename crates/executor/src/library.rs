@@ -4,6 +4,7 @@ use tidewell_model::load::Loaded;
 use tidewell_model::release::{ReleaseAnswer, ReleaseRequest, Rollouts};
 use tidewell_model::request::{Request, Response};
 use tidewell_model::settings::Settings;
+use tidewell_model::version::SEVENTH;
 use tidewell_model::{ApiError, CodeHash, ErrorCode, Millis, Name};
 
 use crate::context::{Context, Purpose};
@@ -16,10 +17,14 @@ const PATIENCE: Millis = 10_000;
 impl Context {
     pub fn ask_library(&mut self, hash: CodeHash, waiter: Option<(SpaceId, Asked)>) {
         if !self.library.waiting.contains_key(&hash) {
-            let request = Request::Releases(Box::new(ReleaseRequest::Code(hash)));
-            self.call(Name::library(), request, self.now + PATIENCE, (NO_SPACE, Purpose::Library(hash)));
+            self.ask_for_code(Name::library(), hash);
         }
         self.library.waiting.entry(hash).or_default().extend(waiter);
+    }
+
+    fn ask_for_code(&mut self, library: Name, hash: CodeHash) {
+        let request = Request::Releases(Box::new(ReleaseRequest::Code(hash)));
+        self.call(library, request, self.now + PATIENCE, (NO_SPACE, Purpose::Library(hash)));
     }
 
     /// One thread of each process gets a new release's code ready, before the first space needs it.
@@ -33,12 +38,22 @@ impl Context {
         }
     }
 
-    /// Gives the answer to the loads that have waited.
+    /// Gives the answer to the loads that have waited. If the library has none, the spare one is asked first.
     pub fn on_library(
         &mut self,
         hash: CodeHash,
         answer: Result<Response, ApiError>,
     ) -> (Loaded, Vec<(SpaceId, Asked)>) {
+        let answer = match (answer, self.library.refusals.remove(&hash)) {
+            (Err(error), None) if self.cluster_version >= SEVENTH => {
+                self.library.refusals.insert(hash, error);
+                self.ask_for_code(Name::spare_library(), hash);
+                return (Loaded::Unavailable, Vec::new());
+            }
+            // Code is lost only if neither has it.
+            (Err(_), Some(first)) if first.code.is_retryable() => Err(first),
+            (answer, _) => answer,
+        };
         let waiters = self.library.waiting.remove(&hash).unwrap_or_default();
         let loaded = match answer {
             Ok(Response::Releases(ref answer)) if let ReleaseAnswer::Code(code) = &**answer => {

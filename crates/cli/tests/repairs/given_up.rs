@@ -201,17 +201,33 @@ fn giving_up_outlasts_surveys_that_miss_the_leader_of_the_new_shard() -> Result<
 
 #[tokio::test]
 async fn a_release_whose_code_was_given_up_fails_clearly_until_it_is_deployed_again() -> Result<()> {
-    let mut cluster = start(7, &[]).await?;
+    give_the_library_up(false).await
+}
+
+#[tokio::test]
+async fn a_release_runs_from_its_spare_copy_once_the_library_has_been_given_up() -> Result<()> {
+    give_the_library_up(true).await
+}
+
+/// The shard of the nearest hash is as good as certain to have a library, whose name no client can give.
+fn name_beside(library: Name) -> String {
+    let names = (0..100_000).map(|it| format!("t-{it}"));
+    names.min_by_key(|it| hash_of_name(it).abs_diff(library.space_hash())).expect("there are some")
+}
+
+async fn give_the_library_up(has_spare: bool) -> Result<()> {
+    let mut cluster = start(if has_spare { 7 } else { 12 }, &[]).await?;
     let client = client_of(&cluster, "node-1")?;
     until("the shards to spread", async || Ok(client.cluster().await?.is_settled())).await?;
     let source = "import { program } from 'tidewell'; export default program({ on: { go: () => 'ran' } });";
     let wish = json!({ "prefix": "t-", "programs": { "p": { "source": source } } });
     let release = Request::new(Method::POST, "/v1/releases").json(&wish);
     client.call::<Value>(&release).await?;
-    // The shard of the nearest hash is as good as certain to have the library, whose name no client can give.
-    let (library, names) = (Name::library().space_hash(), (0..100_000).map(|it| format!("t-{it}")));
-    let neighbour = names.clone().min_by_key(|it| hash_of_name(it).abs_diff(library)).context("no names")?;
-    let (lost, mut others) = (client.status(&neighbour).await?.replicas, names.take(500));
+    let (neighbour, names) = (name_beside(Name::library()), (0..).map(|it| format!("t-{it}")));
+    let (mut lost, mut others) = (client.status(&neighbour).await?.replicas, names.take(500));
+    let with_spare = client.status(&name_beside(Name::spare_library())).await?.replicas;
+    ensure!(with_spare.iter().all(|it| !lost.contains(it)), "a new cluster has both on one store");
+    lost.extend(with_spare.into_iter().filter(|_| !has_spare));
     let space = loop {
         let name = others.next().context("all shards have the same stores")?;
         if client.status(&name).await?.replicas.iter().all(|it| !lost.contains(it)) {
@@ -240,8 +256,11 @@ async fn a_release_whose_code_was_given_up_fails_clearly_until_it_is_deployed_ag
             .wait(Duration::from_secs(60));
         client.send_retrying(&post).await?.json::<Value>()
     };
-    let failed = go(&space, "first").await?;
-    ensure!(failed["error"]["code"] == "load_failed", "{failed}");
+    let first = go(&space, "first").await?;
+    ensure!(
+        if has_spare { first["result"] == "ran" } else { first["error"]["code"] == "load_failed" },
+        "{first}"
+    );
     ensure!(client.get(&space, "note").await? == "kept");
 
     ensure!(client.call::<Value>(&release).await?["release"] == 2);

@@ -90,9 +90,23 @@ impl Name {
         Self(Text::new_static(".releases"))
     }
 
-    /// A name in a stored key, which may be the library's.
+    /// The space that has a second copy of the code of the releases in force, in another shard. From version 7.
+    /// A new cluster deals its shards out in eight rounds, and this name's hash is half a round from the library's.
+    pub fn spare_library() -> Self {
+        Self(Text::new_static(".spare"))
+    }
+
+    /// Whether it is one of those two.
+    pub fn is_library(&self) -> bool {
+        self.0.starts_with('.')
+    }
+
+    /// A name in a stored key, which may be a library's.
     pub fn stored(text: &str) -> Result<Self, ApiError> {
-        if text == Self::library().as_str() { Ok(Self::library()) } else { Self::new(text) }
+        [Self::library(), Self::spare_library()]
+            .into_iter()
+            .find(|it| it.as_str() == text)
+            .map_or_else(|| Self::new(text), Ok)
     }
 
     /// Where the space of this name lies among the shards. Part of the stored format.

@@ -188,7 +188,7 @@ pub const VALUES_ARE_CATCHING_UP: &str =
 
 /// What an error calls it. No user knows the library's name.
 pub fn in_words(space: &Name) -> String {
-    match *space == Name::library() {
+    match space.is_library() {
         true => "the record of releases, feeds and issuers".into(),
         false => format!("the space {space:?}"),
     }

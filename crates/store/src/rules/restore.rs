@@ -55,7 +55,7 @@ impl Edit<'_, part::Restore> {
         let was_opened = self.header.has_only_keys() && self.keys().earlier_answer(Some(&opening))?.is_some();
         let is_vacant = is_begun || self.header.is_blank() && !was_opened;
         let is_open = !is_vacant && !self.header.is_stand_in();
-        let not_empty = |space: &Name| match *space == Name::library() {
+        let not_empty = |space: &Name| match space.is_library() {
             true => Problem::refused(ErrorCode::BadRequest, HAS_SETTINGS),
             false => refusal(space, "is not empty, and a backup goes only into an empty cluster"),
         };

@@ -214,10 +214,7 @@ impl Shard {
         needs_it: impl FnOnce(&Release, &Header) -> bool,
     ) -> Result<()> {
         let state = &self.rollout;
-        if state.rollouts.by_prefix.is_empty()
-            || state.standings.contains_key(space)
-            || *space == Name::library()
-        {
+        if state.rollouts.by_prefix.is_empty() || state.standings.contains_key(space) || space.is_library() {
             return Ok(());
         }
         let Some(release) = state.rollouts.release_for(space) else { return Ok(()) };

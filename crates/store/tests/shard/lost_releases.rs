@@ -14,8 +14,12 @@ use crate::shorthand::*;
 use crate::world::*;
 
 fn ask(world: &mut World, request: ReleaseRequest) -> Answer {
+    ask_in(world, Name::library(), request)
+}
+
+fn ask_in(world: &mut World, space: Name, request: ReleaseRequest) -> Answer {
     let (id, request) = (world.call_id(), Request::Releases(request.into()));
-    let message = Message::Call { id, space: Name::library(), request, issued: None };
+    let message = Message::Call { id, space, request, issued: None };
     world.drive(|shard, context| shard.handle(context, CLIENT, message));
     world.replies.remove(&id.number).unwrap()
 }
@@ -58,5 +62,21 @@ fn a_lost_release_is_listed_again_if_its_code_is_there_and_otherwise_gives_way_t
         world.proposals.clear();
         world.pass(2_000);
         assert!(world.proposals.is_empty());
+    });
+}
+
+#[test]
+fn the_spare_library_keeps_only_the_code_in_force() {
+    in_every_mode(|world| {
+        let (mut settings, codes) = (Settings::default(), ["one", "two"].map(|it| code(it, &[], &[])));
+        world.drive(|shard, context| shard.raise_version(context, SEVENTH));
+        for (number, code) in (1..).zip(&codes) {
+            ask(world, ReleaseRequest::Shelve(code.clone())).unwrap();
+            put_in_force(world, &mut settings, number, code);
+            ask_in(world, Name::spare_library(), ReleaseRequest::Shelve(code.clone())).unwrap();
+        }
+        let kept =
+            codes.map(|it| ask_in(world, Name::spare_library(), ReleaseRequest::Code(it.hash)).is_ok());
+        assert_eq!(kept, [false, true]);
     });
 }

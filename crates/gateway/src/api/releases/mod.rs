@@ -78,11 +78,15 @@ async fn ask_for_release(gateway: &Gateway, request: ReleaseRequest) -> Result<A
     Ok(release)
 }
 
-pub async fn source_of(gateway: &Gateway, code: CodeHash) -> Result<String, ApiError> {
-    let ReleaseAnswer::Code(code) = ask_library(gateway, ReleaseRequest::Code(code)).await? else {
+async fn code_of(gateway: &Gateway, hash: CodeHash) -> Result<Arc<Code>, ApiError> {
+    let ReleaseAnswer::Code(code) = ask_library(gateway, ReleaseRequest::Code(hash)).await? else {
         return Err(wrong_response());
     };
-    Ok(code.source.clone())
+    Ok(code)
+}
+
+pub async fn source_of(gateway: &Gateway, hash: CodeHash) -> Result<String, ApiError> {
+    Ok(code_of(gateway, hash).await?.source.clone())
 }
 
 /// It must be given, since the empty one means all spaces.
@@ -107,7 +111,7 @@ pub async fn deploy(
     let claim = claim_of(headers, ("release", &text[..]))?.filter(|_| !dry_run);
     let claim = claim.as_ref();
     if let Some(number) = first_answer(gateway, &settings::current(gateway).await?, claim).await? {
-        return answer_in_force(&prefix, number, share);
+        return answer_in_force(gateway, &prefix, number, share).await;
     }
     let (draft, codes) = match project::compile_all(gateway, None, programs).await? {
         Ok(compiled) => draft_of(prefix.clone(), share, compiled)?,
@@ -117,7 +121,7 @@ pub async fn deploy(
         // In this order, so that a copy which finds its release in the library also finds its key, if that is in force.
         let (last, settings) = (last_number(gateway, &prefix).await?, settings::current(gateway).await?);
         if let Some(number) = first_answer(gateway, &settings, claim).await? {
-            return answer_in_force(&prefix, number, share);
+            return answer_in_force(gateway, &prefix, number, share).await;
         }
         let release = draft.planned_from(&settings);
         // What a space without programs refuses, all would.
@@ -139,7 +143,7 @@ pub async fn deploy(
         };
         match put_in_force.await {
             Err(error) if error.code == ErrorCode::VersionMismatch => {}
-            result => return answer_in_force(&prefix, result?.1, share),
+            result => return answer_in_force(gateway, &prefix, result?.1, share).await,
         }
     }
     Err(unavailable("the prefix's releases keep being changed by others"))
@@ -209,7 +213,21 @@ async fn amend(
     Ok(ok(&json!({ "prefix": prefix })))
 }
 
-fn answer_in_force(prefix: &str, number: u64, share: Share) -> Answer {
+/// After the release is in force, since the spare library keeps no other code.
+async fn copy_to_spare(gateway: &Gateway, prefix: &str) -> Result<(), ApiError> {
+    let rollout: Rollout = settings::current(gateway).await?.get(prefix).unwrap_or_default();
+    for hash in BTreeSet::from_iter(rollout.releases().flat_map(|it| it.codes())) {
+        ask(gateway, &Name::spare_library(), ReleaseRequest::Shelve(code_of(gateway, hash).await?)).await?;
+    }
+    Ok(())
+}
+
+async fn answer_in_force(gateway: &Gateway, prefix: &str, number: u64, share: Share) -> Answer {
+    if gateway.backend.version() >= SEVENTH
+        && let Err(error) = copy_to_spare(gateway, prefix).await
+    {
+        tracing::warn!(prefix, "a release is in force with its code in only one shard: {}", error.message);
+    }
     Ok(ok(&json!({ "prefix": prefix, "release": number, "percent": progress::percent(share.percent()) })))
 }
 
@@ -226,7 +244,7 @@ pub async fn roll_back(
     let settings = settings::current(gateway).await?;
     let claim = claim_of(headers, ("rollback", &prefix, to))?.filter(|_| !dry_run);
     if let Some(number) = first_answer(gateway, &settings, claim.as_ref()).await? {
-        return answer_in_force(&prefix, number, Share::ALL);
+        return answer_in_force(gateway, &prefix, number, Share::ALL).await;
     }
     let rollout = settings.get::<Rollout>(&prefix).unwrap_or_default();
     // After a long line of trials, the release of all other spaces may be older than those that are kept.
@@ -243,7 +261,8 @@ pub async fn roll_back(
         begin(&mut proposal)?;
         return preview::of(gateway, [&settings, &proposal], &prefix, after).await;
     }
-    answer_in_force(&prefix, settings::change_once(gateway, claim.as_ref(), begin).await?.1, Share::ALL)
+    let (_, number) = settings::change_once(gateway, claim.as_ref(), begin).await?;
+    answer_in_force(gateway, &prefix, number, Share::ALL).await
 }
 
 /// Its spaces keep the programs that they have, until the next release that covers them.

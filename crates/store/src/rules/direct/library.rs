@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tidewell_model::program::Code;
 use tidewell_model::release::{CODE_WAS_SWEPT, KEPT_RELEASES, Programs, Release};
 use tidewell_model::settings::Settings;
-use tidewell_model::{CodeHash, ErrorCode, Text};
+use tidewell_model::{CodeHash, ErrorCode, Name, Text};
 
 use crate::format::releases::{KEPT, Kept, SETTINGS};
 use crate::format::rows::{CODE, CODE_USES, CodeUse};
@@ -35,6 +35,10 @@ impl Edit<'_, part::Programs> {
         self.put(&CODE, &code.hash, code);
         if matches!(self.stored.get(&CODE_USES, &code.hash), Ok(None)) {
             self.put(&CODE_USES, &code.hash, &CodeUse { programs: 0, manifest: Default::default() });
+        }
+        if *self.space() == Name::spare_library() {
+            let in_force = self.setting.rollouts.codes();
+            self.sweep_unreleased_code(|hash| *hash == code.hash || in_force.contains(hash))?;
         }
         Ok(())
     }
@@ -76,7 +80,7 @@ impl Edit<'_, part::Programs> {
         if let Some(in_use) = in_use {
             self.forget_old_releases(&release, &in_use)?;
         }
-        self.sweep_unreleased_code().map(|()| release)
+        self.sweep_unreleased_code(|_| false).map(|()| release)
     }
 
     fn forget_old_releases(&mut self, newest: &Release, in_use: &BTreeSet<u64>) -> Result<()> {
@@ -95,11 +99,13 @@ impl Edit<'_, part::Programs> {
         })
     }
 
-    /// That of deploys which were given up.
-    fn sweep_unreleased_code(&mut self) -> Result<()> {
+    /// That of deploys which were given up. The spare library counts no uses.
+    fn sweep_unreleased_code(&mut self, is_spared: impl Fn(&CodeHash) -> bool) -> Result<()> {
         let stored = self.stored;
         stored.scan(&CODE_USES, &Span::all(), |key, row| {
-            if let (Ok(hash), Some(CodeUse { programs: 0, .. })) = (key.try_into(), decode(row)) {
+            if let (Ok(hash), Some(CodeUse { programs: 0, .. })) = (key.try_into(), decode(row))
+                && !is_spared(&CodeHash(hash))
+            {
                 self.release_code(CodeHash(hash), 0)?;
             }
             Ok(true)

@@ -30,7 +30,7 @@ impl Overview {
     pub fn track(&mut self, space: &Name, old: &Header, new: &Header, config: &Config) {
         let adjust = |total: &mut u64, part: &dyn Fn(&Header) -> u64| *total = *total + part(new) - part(old);
         let is_counted = |header: &Header| !header.is_blank() && !header.is_stand_in();
-        if is_counted(old) != is_counted(new) && *space != Name::library() {
+        if is_counted(old) != is_counted(new) && !space.is_library() {
             adjust(&mut self.totals.spaces, &|header| u64::from(is_counted(header)));
         }
         adjust(&mut self.totals.leases, &|header| u64::from(header.lease.is_some()));
