@@ -22,6 +22,8 @@ The random model of clocks had cuts and wrong clocks, but checked only that no t
 
 A fresh key used to pass in a doubt if it was dated near the *earliest* possible time. A clock that is a day behind makes yesterday's keys look just so. Now it must be near the proved time.
 
+A second tester broke that too. A machine that misses a suspend carries its *proved* time forward too slowly, and twelve of twelve expired keys wrote again. So a proved time is only a guess while another node carries a later one. A note with a gap now holds the proved time, so that a node can still say so after a reboot.
+
 **Cost.** Where over half of the machines are down and all others have rebooted, tokens get 503, where reads and plain writes went on. Few shards can serve then in any case, since a rebooted copy waits for both others.
 If both machines that are left of three have restarted, and their clocks are over a retention apart, writes with UUIDv7 keys get 503.
 
@@ -51,6 +53,8 @@ A timer that must wait stays where it is, and the scan stops there. Giving it a 
 
 Two clocks that differ prove nothing by themselves. But if neither has moved since three agreed on which is wrong, the time has not changed either. Each node now keeps the offsets of outvoted clocks, and subtracts them if that alone gives a narrow proof.
 A drift or a suspend changes what one clock shows by the other's monotonic clock, unless both machines have it alike, which the fault model leaves out.
+
+The wrong machine must know its own offset too, or it witnesses by its clock and deposes the right one's leaders. A tester saw that after its restart, and beside 0.6.0. So an offset is forgotten as soon as its store answers without a sure time.
 
 A clock that changes while the third machine is down still stops events.
 

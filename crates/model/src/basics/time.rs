@@ -20,7 +20,7 @@ pub struct Now {
     pub wall: UnixMs,
     /// Clocks disagree, or too few have been heard: no event is accepted, and nothing falls due.
     pub is_unknown: bool,
-    /// No time has been proved to this process, so `wall` is only what some clock shows.
+    /// No time has been proved to this process, or another carries a later one. So `wall` is only what some clock shows.
     pub is_guess: bool,
     /// For what must hold at every possible time, such as a token's validity.
     pub doubt: Doubt,

@@ -61,6 +61,10 @@ pub struct Comparison {
     lacks_answers: bool,
     /// The time that was last proved, carried forward. Only another proof moves it, so a minority never does.
     agreed: Option<Origin>,
+    /// Until when another node is known to carry a later one, so that either may have missed a suspend.
+    contested_until: Millis,
+    /// A time that had come before this start.
+    noted: Origin,
     jumped_at: Option<Millis>,
     outgoing: Vec<(NodeId, TimeMessage)>,
 }
@@ -85,6 +89,8 @@ impl Comparison {
             proved_at: None,
             lacks_answers: false,
             agreed: None,
+            contested_until: 0,
+            noted: Origin::MIN,
             jumped_at: None,
             outgoing: Vec::new(),
         }
@@ -119,13 +125,16 @@ impl Comparison {
     }
 
     pub fn recall(&mut self, note: Note, reading: Reading, uptime: Millis) {
-        self.adopt(note.floor_at(reading, uptime), reading.mono);
+        let floor = note.floor_at(reading, uptime);
+        self.noted = floor.time as Origin - reading.mono as Origin;
+        self.adopt(floor, reading.mono);
     }
 
     fn floor(&self, now: Millis) -> Option<Floor> {
         let verdict = self.verdict().filter(|it| it.proven != Proven::Neither)?;
         let has_gap = !(verdict.is_unanimous || verdict.is_sure());
-        Some(Floor { time: now.saturating_add_signed(verdict.bounds.earliest), has_gap })
+        let origin = self.agreed.filter(|_| has_gap).unwrap_or(verdict.bounds.earliest);
+        Some(Floor { time: now.saturating_add_signed(origin), has_gap })
     }
 
     /// A time that has come stays so, whoever has proved it.
@@ -239,7 +248,16 @@ impl Comparison {
         // The answer was given at some moment since the question.
         let origin_of =
             |time| own.clamp(time as i64 - mono as i64, time as i64 - answer.asked.ms.min(mono) as i64);
-        self.agreed = self.agreed.or(answer.agreed.map(origin_of));
+        if let Some(theirs) = answer.agreed {
+            let ours = *self.agreed.get_or_insert(origin_of(theirs).max(self.noted));
+            if theirs > mono.saturating_add_signed(ours) + Doubt::TOLERANCE {
+                self.contested_until = mono + self.life_of_sightings() + SILENCE;
+            }
+        }
+        if answer.floor.is_none_or(|it| it.has_gap) && self.offsets.forget(from) {
+            // What rested on it gets no grace.
+            self.proved_at = self.proved_at.map(|at| at.saturating_sub(GRACE));
+        }
         answer.floor.into_iter().for_each(|floor| self.adopt(floor, mono));
     }
 
@@ -401,7 +419,7 @@ impl Comparison {
         let backers = clocks.iter().filter(|it| backs(it.clock, verdict.likeliest)).count();
         // A few machines may keep a time that was proved, but only most can bring a new one.
         let was_proved = self.agreed.is_some_and(|it| backs(Bounds::at(it), verdict.likeliest));
-        verdict.is_guess = self.agreed.is_none();
+        verdict.is_guess = self.agreed.is_none() || mono < self.contested_until;
         let too_few = if was_proved { (machines / 2).min(MOST_REFEREES) } else { machines / 2 };
         verdict.is_backed = proof.is_some_and(|it| is_narrow(&it))
             || backers > too_few.max(clocks.len() / 2)

@@ -24,6 +24,11 @@ impl Offsets {
         Self { proved, by_store }
     }
 
+    /// For a store that no longer knows its own offset, and so would witness by its wrong clock. True if it had one.
+    pub fn forget(&mut self, store: NodeId) -> bool {
+        self.by_store.remove(&store).is_some()
+    }
+
     /// `None` if no clock is known to be off.
     pub fn take_from(&self, clocks: &[Sighting]) -> Option<Vec<Sighting>> {
         let correct = |&sighting: &Sighting| {

@@ -313,6 +313,35 @@ fn a_clock_that_was_outvoted_and_has_not_moved_since_keeps_the_time_beside_a_dea
 }
 
 #[test]
+fn an_offset_ends_with_the_process_that_knows_it_to_be_its_own() {
+    let mut fleet = Fleet::running(3, 0);
+    fleet.set_hours_ahead(0..1, 1);
+    fleet.pass(10_000);
+    fleet.kill(2..3);
+    fleet.pass(10_000);
+    fleet.start(0..1);
+    fleet.pass(1_250);
+    assert!(fleet.nows().all(|now| now.is_unknown));
+}
+
+#[test]
+fn a_proved_time_that_has_missed_a_suspend_is_only_a_guess() {
+    for (restarts, reboots) in [(false, false), (true, false), (true, true)] {
+        let mut fleet = Fleet::running(3, 0);
+        fleet.machines[0].paused_until = fleet.time + HOUR as u64 + 15_000;
+        fleet.suspend(HOUR, &[0]);
+        fleet.pass(14_000);
+        fleet.kill(2..3);
+        fleet.pass(20_000);
+        fleet.cut_power(1..1 + usize::from(reboots));
+        fleet.start(1..1 + usize::from(restarts));
+        fleet.pass(20_000);
+        let is_stale = |now: tidewell_model::Now| !now.is_guess && now.wall + HOUR as u64 / 2 < fleet.time;
+        assert!(!fleet.nows().any(is_stale), "{restarts}, {reboots}");
+    }
+}
+
+#[test]
 fn slow_answers_take_no_time_from_a_right_clock_even_beside_a_wrong_one() {
     for (size, delay) in [(3, 900), (3, 2_000), (5, 2_000)] {
         let mut fleet = Fleet::running(size, 0);
