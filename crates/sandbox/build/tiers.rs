@@ -4,6 +4,8 @@
 /// is charged. The real stack has room for twice as much, and the machine's for seven times. See `guest/hot/depth.h`.
 pub const NESTING: &[(&str, u32)] = &[
     ("JS_ToPrimitiveFree", 256),
+    ("js_iterator_helper_next", 192),
+    ("JS_IsInstanceOf", 192),
     ("json_parse_value", 64),
     ("internalize_json_property", 64),
     ("js_json_to_str", 64),

@@ -19,6 +19,12 @@ pub const GRAMMAR: &[(&str, &str)] = &[
     ("if (s->token.val == '=' && !has_spread) {", NOTE_BRACKETS),
     ("OP_get_ref_value)\n                    set_object_name(s, var_name);", NAME_UNLESS_IN_BRACKETS),
     ("OP_get_ref_value)\n                        set_object_name(s, var_name);", NAME_UNLESS_IN_BRACKETS),
+    // A `new` takes one list of arguments, and leaves the next to a `new` before it. A bundle can have this too.
+    ("accept_lparen = true;", ""),
+    (
+        "} else if (s->token.val == '(' && accept_lparen) {",
+        "} else if (s->token.val == '(' && (accept_lparen || call_type == FUNC_CALL_NEW)) {",
+    ),
 ];
 
 const NOTE_BRACKETS: &str = "$0 bool in_brackets = s->last_ptr[-1] == ')';";

@@ -155,6 +155,8 @@ fn the_engine_recurses_equally_deep_below_compiled_calls() {
         (&proxies, "Object.getPrototypeOf(all[n])"),
         (&proxies, "Object.defineProperty(all[n], 'a', {})"),
         (&bound, "all[n]()"),
+        (&bound.replace("() => {}", "class {}"), "({}) instanceof all[n]"),
+        ("", "let it = [1].values(); while (n--) it = it.take(9); it.return()"),
         (&chain("[].values()", "it.drop(0)"), "all[n].next()"),
     ] {
         let depth = outcome_of_both(&format!(

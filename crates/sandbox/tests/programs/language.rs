@@ -452,3 +452,15 @@ fn parameter_properties_are_set_after_a_super_within_try() {
     })(2)";
     assert_eq!(Space::new().result(body), r#"{"n":3,"m":3}"#);
 }
+
+#[test]
+fn a_new_of_a_new_gives_each_its_own_arguments() {
+    for call in [
+        "new (new Proxy(class { constructor(n) { this.n = n } }, {}))(7).n",
+        "new (new Function('n', 'this.n = n'))(7).n",
+        "new (new Map().constructor)([[1, 7]]).get(1)",
+        "new Function('return new new Function(`this.n = () => 7`)().n()')()",
+    ] {
+        assert_eq!(Space::new().result(&format!("return {call}")), "7", "{call}");
+    }
+}
