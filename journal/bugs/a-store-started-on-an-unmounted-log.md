@@ -4,8 +4,10 @@
 
 **Cause.** Only a dangling link counted as unmounted. A mount point is an empty folder, which opened as a new log. States that had not been flushed since the founding then looked like founders.
 
-**Fix.** A store that finds its log or state on a volume of its own leaves a note beside it, such as `log.VOLUME`. With that note, an empty part refuses the start.
+**Fix.** A store that finds its log or state on a volume of its own leaves a mark on that volume, and a note beside the part, such as `log.VOLUME`. A note without its mark refuses the start.
+
+At first there was no mark, and only an *empty* part refused. A second tester passed that with an old log that had been mounted over.
 
 Refusing every empty part would need no note. But a log whose files are really lost must be fetched anew without an operator.
 
-**Test.** `an_empty_mount_point_is_not_taken_…`.
+**Test.** `a_bare_mount_point_is_not_taken_…`.

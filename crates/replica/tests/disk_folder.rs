@@ -173,14 +173,18 @@ fn move_to_a_volume(folder: &Path, part: &str) -> TempDir {
 }
 
 #[test]
-fn an_empty_mount_point_is_not_taken_for_a_new_log_or_state() {
-    for part in ["log", "state"] {
+fn a_bare_mount_point_is_not_taken_for_a_new_log_or_state() {
+    for (part, has_a_file) in [("log", false), ("log", true), ("state", false)] {
         let folder = filled_folder();
         let (volume, unmounted) = (move_to_a_volume(folder.path(), part), tempfile::tempdir().unwrap());
         fs::rename(volume.path(), unmounted.path()).unwrap();
         fs::create_dir(volume.path()).unwrap();
+        if has_a_file {
+            fs::write(volume.path().join("NOT_MOUNTED"), "").unwrap();
+        }
         let refusal = DataFolder::lock(folder.path(), "store-1").err().unwrap().to_string();
         assert!(refusal.contains("on a volume of its own"), "{refusal}");
+        fs::remove_dir_all(volume.path()).unwrap();
         fs::rename(unmounted.path(), volume.path()).unwrap();
         assert_eq!(open(folder.path()).unwrap().log.groups().unwrap()[0].last_index, Some(ENTRIES));
     }

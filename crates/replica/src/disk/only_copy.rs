@@ -78,7 +78,7 @@ impl Disk {
             let Some(file) = DiskLog::file_to_do_without(folder)? else { return Err(error) };
             let kept_in = aside.map_or_else(|| folder.new_aside(), Ok)?;
             tracing::error!(%error, file, kept_in = %kept_in.display(), "doing without a file of the log");
-            fs::rename(folder.log_path().join(&file), kept_in.join(&file))?;
+            super::volumes::move_file(&folder.log_path(), &file, &kept_in)?;
             aside = Some(kept_in);
         }
     }

@@ -1,7 +1,7 @@
 //! The log or the state may lie on a volume of its own, as a mount point or through a link.
 //!
-//! While that is not mounted, the part is an empty folder, which would pass for a new one. So a note beside it says that
-//! it has files.
+//! While that is not mounted, the part is some other folder, which would pass for a new or an old one. So the volume has a
+//! mark, and a note beside the part says so.
 
 use std::fs::{self, File};
 use std::io;
@@ -12,6 +12,7 @@ use walkdir::WalkDir;
 
 /// A new file system has this.
 const LOST_AND_FOUND: &str = "lost+found";
+const MARK: &str = "MOUNTED";
 
 fn note_of(part: &Path) -> PathBuf {
     part.with_extension("VOLUME")
@@ -30,10 +31,15 @@ pub(super) fn is_blank(part: &Path) -> bool {
     is_apart(part) && contents(part).next().is_none()
 }
 
-/// For a part that has been opened. The caller syncs the folder.
+/// For a part that has been opened. Says whether the data folder is to be synced.
 pub(super) fn note(part: &Path) -> io::Result<bool> {
     match (is_apart(part), note_of(part).exists()) {
-        (true, false) => File::create(note_of(part)).map(|_| true),
+        (true, false) => {
+            File::create(part.join(MARK))?;
+            File::open(part)?.sync_all()?;
+            File::create(note_of(part)).map(|_| true)
+        }
+        // It has its mark, so it has been moved here.
         (false, true) => fs::remove_file(note_of(part)).map(|()| true),
         _ => Ok(false),
     }
@@ -41,13 +47,23 @@ pub(super) fn note(part: &Path) -> io::Result<bool> {
 
 pub(super) fn check_is_mounted(part: &Path) -> io::Result<()> {
     let note = note_of(part);
-    if note.exists() && part.is_dir() && contents(part).next().is_none() {
+    if note.exists() && !part.join(MARK).exists() {
         let (part, note) = (part.display(), note.display());
         return Err(io::Error::other(format!(
-            "{part} is empty, but was on a volume of its own: mount that, or remove {note} if it is lost"
+            "{part} was on a volume of its own, which is not there: mount that, or remove {note} if it is lost"
         )));
     }
     Ok(())
+}
+
+/// Moves one of its files.
+pub(super) fn move_file(part: &Path, name: &str, to: &Path) -> io::Result<()> {
+    if !is_apart(part) {
+        return fs::rename(part.join(name), to.join(name));
+    }
+    fs::copy(part.join(name), to.join(name))?;
+    rustix::fs::syncfs(File::open(to)?)?;
+    fs::remove_file(part.join(name))
 }
 
 /// Moves its files to another volume, since the part itself cannot be moved. Nothing is deleted before all are there.
