@@ -4,6 +4,8 @@
 
 **Cause.** The edit was laid over a state that already had the event's writes.
 
-**Fix.** Only a node can tell that a key is unused. So under a caller's key the edit waits for that answer, which costs a round trip, and shows nothing while offline. A UUIDv7 that is newer than the client still shows at once, and so can show twice if another tab has used it.
+**Fix.** Only a node can tell that a key is unused. So under a UUIDv7 that is older than the client, the edit waits for that answer, which costs a round trip.
+
+**Partly undone.** At first every key of the caller's waited, unless it was a fresh UUIDv7. The demo makes its keys with `crypto.randomUUID()`, so its votes no longer showed at once, or at all while a leader was dead, and its test of flickering failed. That is worse than a number that is wrong for a round trip. A key without a date shows at once again, and so can show twice.
 
 **Test.** `a repeat adds no edit for what another client has done under its key`.

@@ -19,6 +19,11 @@ export class ExactNumber extends Number {
   override toString(radix?: number): string {
     return radix === undefined ? this.text : super.toString(radix);
   }
+
+  /** React shows an iterable, and throws on any other object. */
+  [Symbol.iterator](): Iterator<string> {
+    return [this.text].values();
+  }
 }
 
 export function numberOf(text: string): number | bigint | ExactNumber {

@@ -97,11 +97,11 @@ export class Optimism {
     this.#tend();
   }
 
-  /** Under a key that may be older than this client, the event may have committed long ago. */
+  /** Under a key that is dated before this client, the event may have committed long ago. */
   #begin(program: string, request: EventRequest, optimistic: Optimistic, { caller }: Terms): Open {
     const edit = new Edit(program, optimistic, this.live.newestSeq);
     const [turn, mayHaveRun] = [this.#order.join(program), this.transport.isOpen(request.key)];
-    const isNew = request.onNewKey !== undefined || (dateOfKey(request.key) ?? 0) >= this.#madeAt;
+    const isNew = request.onNewKey !== undefined || (dateOfKey(request.key) ?? Infinity) >= this.#madeAt;
     const open: Open = { request, caller, turn, edit: isNew && !mayHaveRun ? edit : undefined, waiters: 0 };
     if (!isNew) open.withheld = edit;
     this.#open.set(request.key, open);

@@ -210,6 +210,7 @@ export class PagedList implements PagesWatch {
         this.#stretches = this.#stretches.flatMap((stretch) => this.#reshape(stretch));
         this.#dismissArrivals();
         this.#dropRemains();
+        if (this.#hasRunEmpty()) return this.#beginAgain();
         this.#show();
         if (!this.#pause) void this.#searchForLeavers();
       }
@@ -230,6 +231,14 @@ export class PagedList implements PagesWatch {
       }
     }
     return false;
+  }
+
+  /** All rows lie beyond the loaded stretches, as after the query has gone on to another index or prefix. */
+  #hasRunEmpty(): boolean {
+    const isEmpty = (stretch: Stretch) => this.#committedRows(stretch)?.length === 0;
+    const last = this.#stretches.at(-1);
+    const hasMore = last && isLookout(last) && (this.#committedRows(last)?.length ?? 0) > 0;
+    return !!hasMore && this.#leavers.size === 0 && this.#stretches.slice(0, -1).every(isEmpty);
   }
 
   #beginAgain(): void {

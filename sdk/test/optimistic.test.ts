@@ -156,7 +156,6 @@ for (const [way, Socket] of [
     link.post = () => Promise.reject(new Error("lost"));
     link.dropsOthers = Socket === WebSocket;
     const call = sample.call("add", { by: 1 }, { optimistic: adding(1), key: "a+b&c%20#" });
-    await allShow(1);
     await other.put("count", 20);
     await allShow(21);
     let hasArrived = false;
@@ -229,8 +228,7 @@ for (const lost of ["request", "answer"]) {
       if (lost === "answer") await send();
       throw new Error("lost");
     };
-    const key = v7();
-    const add = () => sample.call("add", { by: 5 }, { optimistic: adding(5), key, timeoutMs: 300 });
+    const add = () => sample.call("add", { by: 5 }, { optimistic: adding(5), key: "k", timeoutMs: 300 });
     await assert.rejects(add(), UnavailableError);
     await assert.rejects(add(), UnavailableError);
     link.post = (send) => send();
@@ -257,7 +255,7 @@ test("a repeat adds no edit after the client has pursued the call to its end", a
 test("a repeat adds no edit for what another client has done under its key", async (t) => {
   const { sample, other, allShow, hasShown } = await open(t);
   for (const [key, count] of [
-    ["k", 5],
+    [v7({ msecs: Date.now() - 60_000 }), 5],
     [v7({ msecs: Date.now() - 3_600_000 }), 10],
   ] as const) {
     await other.program("sample").call("add", { by: 5 }, { key });
@@ -365,8 +363,8 @@ test("a client whose clock is behind by the retention writes, once and in order,
   assert.equal(printed, "151,152,153 key_expired");
 });
 
-test("known_issue_a_new_key_that_another_tab_has_used shows its edit twice", async (t) => {
-  const [{ sample, other, allShow, hasShown }, key] = [await open(t), v7()];
+test("known_issue_a_key_that_another_tab_has_used shows its edit twice", async (t) => {
+  const [{ sample, other, allShow, hasShown }, key] = [await open(t), "k"];
   await other.program("sample").call("add", { by: 5 }, { key });
   await allShow(5);
   await sample.call("add", { by: 5 }, { optimistic: adding(5), key });

@@ -64,6 +64,21 @@ for (const reverse of [false, true]) {
   });
 }
 
+test("a list whose loaded rows are all gone begins again with one page", async (t) => {
+  const { other, shown, load } = await open(t, 30);
+  await load(10);
+  await other.commit({ delete: Object.keys(items("a", 10, Number)) });
+  await eventually("the next page", () => shown.at(-1)?.rows[0]?.id === "items/a10");
+  assert.deepEqual([shown.at(-1)?.rows.length, shown.at(-1)?.hasMore], [5, true]);
+});
+
+test("known_issue_rows_that_replace_all_loaded_ones_from_before_them are all loaded", async (t) => {
+  const { other, has } = await open(t, 30);
+  await has(5);
+  await other.commit({ delete: Object.keys(items("a", 30, Number)), set: items("b", 200, (n) => -n) });
+  await has(200);
+});
+
 test("a list that has reached its end keeps it in sight, also for optimistic rows", async (t) => {
   const { ranked, shown, load, wasWhole, endsAsStored } = await open(t, 10);
   await load(10);
