@@ -167,9 +167,7 @@ pub fn change(
     // An emptied one stays, so that its spaces are still counted and their code is kept.
     all.set(prefix, (old.is_some() || new != Rollout::default()).then_some(&new));
     let old = old.unwrap_or_default();
-    let has_left = |name: &&Name| new.trial.as_ref().and_then(|(it, _)| it.bounds_of(name)).is_none();
-    let tried = old.trial.iter().flat_map(|(it, _)| it.programs.keys()).filter(has_left);
-    for name in old.base.iter().flat_map(|it| it.programs.keys()).chain(tried) {
+    for name in old.releases().flat_map(|it| it.programs.keys()) {
         let last = old.handed_down(name, lineage.former_bounds.get(name).unwrap_or(Bounds::NONE));
         lineage.former_bounds.insert(name.clone(), last);
     }

@@ -422,7 +422,7 @@ impl History {
 
 #[test]
 fn no_step_widens_what_it_does_not_name_and_a_fresh_backup_changes_nothing() {
-    for seed in (0..300).chain([589, 971, 2_994]) {
+    for seed in (0..300).chain([589, 971, 2_994, 4_151]) {
         println!("seed {seed}");
         let mut history = History::new(seed, SEVENTH);
         (0..40).for_each(|_| history.step());
