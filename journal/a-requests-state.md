@@ -6,8 +6,8 @@ And every due request was [in memory](bugs/waiting-requests-filled-the-memory.md
 
 ## One map
 
-One map now gives each request one of five states: dozing, limited, lined, resting or flying. Two functions put a request into its state's queue and take it out, and the simulator checks that the queues have nothing else.
-A part or an end that cannot be stored stays with its flight, and is tried again after an eighth of its wait, within a second. The flight keeps its place meanwhile, which bounds those answers.
+One map now gives each request one of six states: dozing, limited, lined, passed, resting or flying. Two functions put a request into its state's queue and take it out, and the simulator checks that the queues have nothing else.
+A part or an end that cannot be stored stays with its flight, and is tried again after an eighth of its wait, within a second. Meanwhile the flight counts against [its own space's places](bugs/a-closed-space-held-a-hosts-places.md), which bounds those answers.
 
 The plan was a map by seq. But two rows with one seq can be in memory: that of an attempt which is being broken off, and the retry of its failure. A predecessor's answer can also move a row that waits.
 So the map goes by the row's key. An entry whose row has gone finds none at its turn, and needs no further case.
@@ -21,7 +21,7 @@ So the map goes by the row's key. An entry whose row has gone finds none at its 
 | Stop a space's cursor when its first window is full | Not built. One slow host would hold up the space's others. |
 | Let the cursor go on, and keep for each queue the first and last key that it has left behind | Built. No row changes. |
 
-Retries have windows of their own, or they would wait behind all later requests.
+Retries have windows of their own, or they would wait behind all later requests. One window for all else under a limit was wrong twice: it filled with requests that waited for [a slow host](bugs/a-slow-host-filled-its-limits-window.md), and held up those that [need no room](bugs/a-full-space-closed-a-whole-limit.md).
 
 The first refill served every low queue that it passed, and then moved each one's start. By reading, 10,000 queues that run low together would have taken a lane for over half a second a tick.
 Those now ride along as one set, with one start.
@@ -35,7 +35,7 @@ With 4.8 million requests waiting in twelve spaces, the tester saw 0.6.0 take 1,
 - A row beyond a window is read twice, and more often if queues of different paces are mixed.
 - In a crowded shard a queue gets about 16 to 32 requests a tick, which is less than the highest `perSecond`. This was not measured.
 - Beyond its window, a limit's order is that of the times at which its requests were made. It differs from their seqs only if the cluster's time has gone back.
-- A first attempt that must wait for room now holds up the others under its limit, also those without `replyTo`.
+- A first attempt that must wait for anything but room holds up all others under its limit.
 - Only 256 failed requests of a space and host wake early when that host recovers, and none in a crowded shard. The others sit out at most 64 s.
 
 ## The test

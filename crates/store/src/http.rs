@@ -74,6 +74,7 @@ pub struct Due {
     pub(crate) host: Host,
     pub(crate) limit: Option<Box<(LimitName, Limit)>>,
     pub(crate) is_streamed: bool,
+    pub(crate) has_reply: bool,
     /// It has had a turn before.
     pub(crate) is_retry: bool,
 }
@@ -93,6 +94,7 @@ impl Due {
             host,
             limit,
             is_streamed: pending.is_some_and(|it| it.request.policy().stream_to.is_some()),
+            has_reply: pending.is_some_and(|it| it.request.reply_to.is_some()),
             is_retry: pending.is_some_and(|it| it.tries > 0 || it.attempt > 1 || key.0 > it.since),
         }
     }

@@ -710,3 +710,15 @@ fn a_new_leader_waits_before_it_repeats_an_attempt() {
         assert_eq!(world.http.len(), attempts);
     }
 }
+
+#[test]
+fn the_trace_headers_of_a_post_make_no_head_too_large() {
+    let mut request = crate::expect!(Effect::Request, request());
+    request.headers.push(("long".into(), MaybeSecret::Plain("x".repeat(32_700))));
+    let (parent, state) = (format!("00-{:032}-{:016}-01", 1, 1), format!("a={}", "b".repeat(500)));
+    let world = &mut requesting(0);
+    world.emit("a", vec![Effect::Request(request.traced(Some((&parent, Some(&state)))).into())]);
+    world.pass(10);
+    assert_eq!(world.http.len(), 1);
+    assert!(world.http[0].headers.contains(&("tracestate".into(), Secret(state))));
+}

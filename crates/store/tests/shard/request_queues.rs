@@ -315,3 +315,49 @@ fn answers_that_wait_for_a_closed_space_leave_their_host_to_other_spaces() {
     world.pass(1_100);
     assert_eq!(world.status("a").pending_effects, 0);
 }
+
+/// All are under one limit, and those that are chosen have a `replyTo`.
+fn mixed(count: usize, at_once: u32, has_reply: impl Fn(usize) -> bool) -> Vec<Effect> {
+    let effect = |number| {
+        let mut request = crate::expect!(Effect::Request, to("crm.test", number, under("crm", at_once)));
+        request.reply_to.take_if(|_| !has_reply(number));
+        Effect::Request(request)
+    };
+    (0..count).map(effect).collect()
+}
+
+/// Answers all attempts of so many ticks, and gives their numbers.
+fn serve(world: &mut World, ticks: usize, mut each_tick: impl FnMut(&mut World)) -> Vec<usize> {
+    let mut numbers = Vec::new();
+    for _ in 0..ticks {
+        each_tick(world);
+        world.pass(10);
+        while !world.http.is_empty() {
+            let job = world.http.remove(0);
+            numbers.push(number_of(&job));
+            reply(world, job, 200);
+        }
+    }
+    world.shard.check_invariants(&world.disk);
+    numbers
+}
+
+#[test]
+fn without_room_only_the_requests_with_a_reply_wait_under_their_limit() {
+    for at_once in [1, 50] {
+        let (world, has_reply) =
+            (&mut making(Vec::new()), |number: usize| number < 600 || number.is_multiple_of(3));
+        world.emit("a", mixed(1_500, at_once, has_reply));
+        let (waiting, free) = (0..1_500).partition::<Vec<_>, _>(|number| has_reply(*number));
+        assert_eq!(serve(world, 300, |world| Hindrance::FullDisk.set(world, true)), free);
+        assert_eq!(serve(world, 600, |_| {}), waiting);
+    }
+}
+
+#[test]
+fn requests_with_and_without_a_reply_keep_one_order_beyond_their_windows() {
+    for (at_once, run) in [(1, 1), (1, 700), (200, 300), (10_000, 700)] {
+        let world = &mut making(mixed(3_000, at_once, |number| number / run % 2 == 0));
+        assert!(serve(world, 100, |_| {}).into_iter().eq(0..3_000), "{at_once} at once, in runs of {run}");
+    }
+}

@@ -28,6 +28,8 @@ const PUT_OFF_BY: Millis = 10_000;
 /// Receivers refuse a signature for good if its time is five minutes off.
 const SIGNED_WITHIN: Millis = 120_000;
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
+/// A post may have added them since the run counted the request's head, so they do not count against its limit.
+const TRACE_HEADERS: [&str; 2] = ["traceparent", "tracestate"];
 
 type Permitted<T> = std::result::Result<T, EventError>;
 
@@ -38,6 +40,8 @@ pub enum Started {
     Moved(Host),
     /// It cannot start yet, and is as it was.
     Waits,
+    /// The same, since there is no room for its reply.
+    WaitsForRoom,
     /// It is as it was, and a clock has wrongly shown it due.
     Early,
     /// It has ended, or been put off.
@@ -178,7 +182,7 @@ impl Edit<'_, part::Requests> {
             if !self.quota().has_room_for(Growth::Arrival)?
                 || self.quota().answer_must_wait(&pending.program)?
             {
-                return self.put_off(key, pending);
+                return self.put_off(key, pending, Started::WaitsForRoom);
             }
         }
         if let Some(cause) = self.end_of_retries(&pending, &attempts) {
@@ -188,7 +192,7 @@ impl Edit<'_, part::Requests> {
             return Ok(Started::Moved(now));
         }
         if pending.request.sign.is_some() && self.setting.now.doubt.is_disputed_beyond(SIGNED_WITHIN) {
-            return self.put_off(key, pending);
+            return self.put_off(key, pending, Started::Waits);
         }
         match self.prepare(host, key, &pending, attempts) {
             Ok(Ok(job)) => {
@@ -196,7 +200,7 @@ impl Edit<'_, part::Requests> {
                 Ok(Started::Attempt(job.into(), sink))
             }
             Ok(Err(forbidden)) => self.fail_request(key, pending, forbidden).map(not),
-            Err(Problem::NoKey(_)) => self.put_off(key, pending),
+            Err(Problem::NoKey(_)) => self.put_off(key, pending, Started::Waits),
             Err(problem) => self.give_up_unless_disk_failed(key, pending, problem).map(not),
         }
     }
@@ -237,7 +241,11 @@ impl Edit<'_, part::Requests> {
         for (name, value) in
             request.headers.iter().filter(|(name, _)| !name.eq_ignore_ascii_case(IDEMPOTENCY_KEY))
         {
-            headers.push((name.clone(), fill(value)?));
+            let value = match value {
+                MaybeSecret::Plain(text) if TRACE_HEADERS.contains(&name.as_str()) => Secret(text.clone()),
+                value => fill(value)?,
+            };
+            headers.push((name.clone(), value));
         }
         let url = fill(&request.url)?;
         if let Some(name) = &request.sign {
@@ -315,10 +323,10 @@ impl Edit<'_, part::Requests> {
     }
 
     /// A store that has the wrong secret, or does not know the time, must lose nothing. So this time does not count.
-    fn put_off(&mut self, key: RequestKey, pending: PendingRequest) -> Result<Started> {
+    fn put_off(&mut self, key: RequestKey, pending: PendingRequest, if_ranked: Started) -> Result<Started> {
         // In a later row, it would lose its rank under its limit.
         if pending.request.policy().limit.is_some() && pending.tries == 0 {
-            return Ok(Started::Waits);
+            return Ok(if_ranked);
         }
         let (now, since) = (self.setting.now.wall, self.setting.now.latest());
         self.move_request(key, now + PUT_OFF_BY, &PendingRequest { since, ..pending }).map(|()| Started::Not)

@@ -23,6 +23,12 @@ const CATCH_UP_MICROS: u64 = 50_000;
 
 type Id = (Name, LimitName);
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClosedTo {
+    All,
+    ThoseWithReply,
+}
+
 #[derive(Debug)]
 pub struct Limits {
     /// When this leader began. `None` if the time is a test's, where there is no other leader.
@@ -30,12 +36,17 @@ pub struct Limits {
     gates: BTreeMap<Id, Gate>,
     /// When each may let a request through, or be forgotten.
     looks: BTreeSet<(Millis, Id)>,
+    /// The looks that are left out until [`Self::next_through`] has given all that it can.
+    stalled: Vec<(Millis, Id)>,
 }
+
+/// Whether it has a reply, and then its age.
+type Rank = (bool, Seq, UnixMs);
 
 #[derive(Debug, Default)]
 struct Gate {
     /// The oldest comes first, so a retry does not wait behind later requests.
-    waiting: BTreeMap<(Seq, UnixMs), Limit>,
+    waiting: BTreeMap<Rank, Limit>,
     /// Those that have been let through, and those of them that have yet to leave.
     passed: u32,
     unsent: BTreeSet<RequestKey>,
@@ -43,11 +54,13 @@ struct Gate {
     longest_window: Millis,
     next_micros: u64,
     closed_until: Millis,
+    /// Until then, those without a reply go ahead of the others.
+    replies_wait_until: Option<Millis>,
     look_at: Option<Millis>,
 }
 
-fn rank(due: &Due) -> (Seq, UnixMs) {
-    (due.key.1, due.key.0)
+fn rank(due: &Due) -> Rank {
+    (due.has_reply, due.key.1, due.key.0)
 }
 
 fn spacing_micros(limit: &Limit) -> u64 {
@@ -55,9 +68,16 @@ fn spacing_micros(limit: &Limit) -> u64 {
 }
 
 impl Gate {
+    fn first(&self) -> Option<(&Rank, &Limit)> {
+        let replies = (true, 0, 0);
+        let with_reply = self.waiting.range(replies..).next().filter(|_| self.replies_wait_until.is_none());
+        let without = self.waiting.range(..replies).next();
+        without.into_iter().chain(with_reply).min_by_key(|((_, seq, due), _)| (seq, due))
+    }
+
     /// When the first that waits may pass. `None` if that takes news of an attempt.
     fn opens_at(&self, took_over_at: Option<Millis>) -> Option<Millis> {
-        let limit = self.waiting.values().next()?;
+        let (_, limit) = self.first()?;
         if limit.at_once.is_some_and(|most| self.passed >= most) {
             return None;
         }
@@ -75,7 +95,8 @@ impl Gate {
     }
 
     fn let_through(&mut self, now: Millis) -> Option<RequestKey> {
-        let ((seq, due), limit) = self.waiting.pop_first()?;
+        let first = *self.first()?.0;
+        let ((_, seq, due), limit) = self.waiting.remove_entry(&first)?;
         self.passed += 1;
         self.unsent.insert((due, seq));
         self.longest_window = self.longest_window.max(limit.rate.map_or(0, |rate| rate.window));
@@ -95,13 +116,14 @@ impl Gate {
 
 impl Limits {
     pub fn new(took_over_at: Option<Millis>) -> Self {
-        Self { took_over_at, gates: BTreeMap::new(), looks: BTreeSet::new() }
+        Self { took_over_at, gates: BTreeMap::new(), looks: BTreeSet::new(), stalled: Vec::new() }
     }
 
     fn change<T>(&mut self, id: Id, change: impl FnOnce(&mut Gate) -> T) -> T {
         let gate = self.gates.entry(id.clone()).or_default();
         let value = change(gate);
         let look_at = gate.opens_at(self.took_over_at).or(gate.forgotten_at());
+        let look_at = look_at.into_iter().chain(gate.replies_wait_until).min();
         if let before = std::mem::replace(&mut gate.look_at, look_at)
             && before != look_at
         {
@@ -127,17 +149,37 @@ impl Limits {
         }
     }
 
-    /// Each must be [released](Self::release).
-    pub fn next_through(&mut self, now: Millis) -> Option<(Name, RequestKey)> {
-        loop {
-            let (at, id) = self.looks.first().filter(|(at, _)| *at <= now)?.clone();
-            if self.gates[&id].forgotten_at().is_none() {
-                mark!("a request passes its limit");
-                return Some((id.0.clone(), self.change(id, |gate| gate.let_through(now))?));
+    /// To be called until it gives `None`. Each must be [released](Self::release).
+    ///
+    /// `is_overtaking` says of a limit's first request, and whether that has a reply, if an older one is still on the disk.
+    pub fn next_through(
+        &mut self,
+        now: Millis,
+        is_overtaking: impl Fn(&Id, bool, RequestKey) -> bool,
+    ) -> Option<(Name, RequestKey)> {
+        while let Some((at, id)) = self.looks.first().filter(|(at, _)| *at <= now).cloned() {
+            let gate = &self.gates[&id];
+            if gate.replies_wait_until.is_some_and(|until| until <= now) {
+                self.change(id, |gate| gate.replies_wait_until = None);
+                continue;
             }
-            self.gates.remove(&id);
-            self.looks.remove(&(at, id));
+            match gate.first() {
+                Some((&(has_reply, seq, due), _)) if is_overtaking(&id, has_reply, (due, seq)) => {
+                    self.stalled.extend(self.looks.pop_first());
+                }
+                Some(_) => {
+                    mark!("a request passes its limit");
+                    let (space, key) = (id.0.clone(), self.change(id, |gate| gate.let_through(now)));
+                    return Some((space, key.expect("it has a first")));
+                }
+                None => {
+                    self.gates.remove(&id);
+                    self.looks.remove(&(at, id));
+                }
+            }
         }
+        self.looks.extend(self.stalled.drain(..));
+        None
     }
 
     /// A test's time has none.
@@ -168,10 +210,19 @@ impl Limits {
         self.change_gate_of(space, due, |gate| gate.waiting.remove(&rank(due)));
     }
 
-    /// Lets none through this request's limit before then. Gives those that have passed it, and have yet to leave.
-    pub fn close_until(&mut self, space: &Name, due: &Due, until: Millis) -> BTreeSet<RequestKey> {
+    /// Lets none of those through this request's limit before then. Gives all that have passed it, and have yet to leave.
+    pub fn close_until(
+        &mut self,
+        space: &Name,
+        due: &Due,
+        to: ClosedTo,
+        until: Millis,
+    ) -> BTreeSet<RequestKey> {
         let close = |gate: &mut Gate| {
-            gate.closed_until = until;
+            match to {
+                ClosedTo::All => gate.closed_until = until,
+                ClosedTo::ThoseWithReply => gate.replies_wait_until = Some(until),
+            }
             gate.unsent.clone()
         };
         self.change_gate_of(space, due, close).unwrap_or_default()
@@ -179,7 +230,8 @@ impl Limits {
 
     pub fn waiting(&self) -> impl Iterator<Item = (&Name, RequestKey)> {
         let gates = self.gates.iter();
-        gates.flat_map(|((space, _), gate)| gate.waiting.keys().map(move |&(seq, due)| (space, (due, seq))))
+        gates
+            .flat_map(|((space, _), gate)| gate.waiting.keys().map(move |&(_, seq, due)| (space, (due, seq))))
     }
 
     pub fn next_look(&self) -> Option<(Millis, &Name)> {

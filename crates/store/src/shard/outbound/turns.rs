@@ -2,6 +2,7 @@
 
 use tidewell_model::{Millis, Name, Now};
 
+use super::limits::ClosedTo;
 use super::lines::Turn;
 use super::{Flight, Outbound, State};
 use crate::format::rows::RequestKey;
@@ -15,8 +16,14 @@ const TURNS_PER_TICK: usize = 64;
 pub(super) const WRITTEN_PER_TICK: u64 = 1 << 20;
 
 impl Outbound {
+    fn next_through_limit(&mut self, now: Now) -> Option<(Name, RequestKey)> {
+        self.limits.next_through(self.pace(now), |(space, name), has_reply, key| {
+            self.spaces[space].windows.may_bring_one_before(name, has_reply, key)
+        })
+    }
+
     fn let_through_limits(&mut self, now: Now) {
-        while let Some((space, key)) = self.limits.next_through(self.pace(now)) {
+        while let Some((space, key)) = self.next_through_limit(now) {
             let (due, _) = self.take_out(&space, key).expect("a limit holds only known requests");
             let ticket = self.lines.ticket();
             let state =
@@ -25,13 +32,15 @@ impl Outbound {
         }
     }
 
-    /// For one that cannot start yet. No later request under its limit may have its first attempt meanwhile.
-    fn rest(&mut self, space: &Name, due: Due, now: Now) {
+    /// For one that cannot start yet. No later request that its limit is closed to may have its first attempt meanwhile.
+    fn rest(&mut self, space: &Name, due: Due, closed_to: ClosedTo, now: Now) {
         if due.limit.is_none() || due.is_retry {
             return self.put(space, due, State::Resting(now.mono + RETRY_AFTER));
         }
-        for key in self.limits.close_until(space, &due, self.pace(now) + RETRY_AFTER) {
-            self.recall(space, key).into_iter().for_each(|passed| self.line_up(space, passed));
+        for key in self.limits.close_until(space, &due, closed_to, self.pace(now) + RETRY_AFTER) {
+            if closed_to == ClosedTo::All || self.get(space, key).is_some_and(|(it, _)| it.has_reply) {
+                self.recall(space, key).into_iter().for_each(|passed| self.line_up(space, passed));
+            }
         }
         self.line_up(space, due);
     }
@@ -104,7 +113,8 @@ impl Shard {
         let due = outbound.land(space, key, &HttpResult::Unsent, now);
         match started {
             Started::Moved(host) => outbound.line_up(space, Due { host, ..due }),
-            Started::Waits => outbound.rest(space, due, now),
+            Started::Waits => outbound.rest(space, due, ClosedTo::All, now),
+            Started::WaitsForRoom => outbound.rest(space, due, ClosedTo::ThoseWithReply, now),
             Started::Early => outbound.on_queued(space, key),
             Started::Attempt(..) | Started::Not => {}
         }

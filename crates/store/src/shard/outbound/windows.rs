@@ -14,16 +14,17 @@ use crate::{Due, Host, LimitName};
 const FEW_RIDERS: usize = 64;
 
 /// Requests that wait for the same thing. Retries have their own, so that they wait behind no backlog of later requests.
+/// So do those with a reply under a limit, since they alone wait in a full space.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Queue {
-    Limit { name: LimitName, of_retries: bool },
+    Limit { name: LimitName, has_reply: bool, of_retries: bool },
     Line { host: Host, is_streamed: bool, of_retries: bool },
 }
 
 impl Queue {
-    fn of(&Due { host, ref limit, is_streamed, is_retry: of_retries, .. }: &Due) -> Self {
+    fn of(&Due { host, ref limit, is_streamed, has_reply, is_retry: of_retries, .. }: &Due) -> Self {
         match limit {
-            Some(limit) => Self::Limit { name: limit.0.clone(), of_retries },
+            Some(limit) => Self::Limit { name: limit.0.clone(), has_reply, of_retries },
             None => Self::Line { host, is_streamed, of_retries },
         }
     }
@@ -95,6 +96,18 @@ impl Windows {
         is_admitted
     }
 
+    /// Whether a refill may yet bring a first attempt that comes before this one under their limit, from its other window.
+    pub fn may_bring_one_before(&self, name: &LimitName, has_reply: bool, key: RequestKey) -> bool {
+        if self.low.is_empty() && self.riders.is_empty() {
+            return false;
+        }
+        let other = Queue::Limit { name: name.clone(), has_reply: !has_reply, of_retries: false };
+        self.behind.get(&other).is_some_and(|rows| match self.riders.contains(&(rows.end, other.clone())) {
+            true => self.refill_at < key,
+            false => rows.start < key && self.low.contains(&(rows.start, other)),
+        })
+    }
+
     /// Where the next reading begins, if a window is low.
     pub fn next_refill(&self) -> Option<RequestKey> {
         let first_low = self.low.first().map(|(start, _)| *start).filter(|_| self.riders.len() <= FEW_RIDERS);
@@ -113,8 +126,10 @@ impl Windows {
 
     /// All rows from `start` to `end` have been offered. Without an end, the cursor has yet to come to all others.
     pub fn end_refill(&mut self, start: RequestKey, end: Option<RequestKey>) {
-        let (least, end) =
-            (Queue::Limit { name: LimitName::default(), of_retries: false }, end.unwrap_or((u64::MAX, 0)));
+        let (least, end) = (
+            Queue::Limit { name: LimitName::default(), has_reply: false, of_retries: false },
+            end.unwrap_or((u64::MAX, 0)),
+        );
         for (_, queue) in self.low.extract_if((start, least.clone())..(end, least), |_| true) {
             self.riders.insert((self.behind[&queue].end, queue));
         }
