@@ -114,6 +114,8 @@ pub(crate) struct Context<T> {
     pub is_nearly_full: bool,
     /// How many more bytes of snapshots the disk takes.
     pub room_to_fetch: u64,
+    /// And of entries that its copies have missed.
+    pub room_for_entries: u64,
     /// See [`Group::is_fetching_scarce_rows`](crate::group::Group::is_fetching_scarce_rows).
     pub fetches_scarce_rows: bool,
     /// The copies that a bad file of this store is known to spare.
@@ -160,6 +162,7 @@ impl<T> Context<T> {
             host_reluctance: Reluctance::Willing,
             is_nearly_full: false,
             room_to_fetch: u64::MAX,
+            room_for_entries: u64::MAX,
             fetches_scarce_rows: false,
             readable_copies: BTreeSet::new(),
             slow_until: 0,

@@ -244,6 +244,7 @@ impl Driver {
             self.host.set_space_bytes(bytes);
         }
         self.host.replicas().set_room_to_fetch(self.reserve.room_to_fetch());
+        self.host.replicas().set_room_for_entries(self.reserve.room_for_entries());
         if self.reserve.awaits_flush() && !has_asked_for_flush {
             self.host.replicas().want_engine_flush();
         }

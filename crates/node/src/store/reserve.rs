@@ -20,12 +20,14 @@ struct Volume {
 }
 
 impl Volume {
+    fn at(place: &Path) -> Option<Self> {
+        let about = rustix::fs::statvfs(place).ok()?;
+        Some(Self { free: about.f_bavail * about.f_frsize, size: about.f_blocks * about.f_frsize })
+    }
+
     /// The fullest, if parts of the folder are links to others.
     fn of(folder: &Path) -> Option<Self> {
-        let volumes = DataFolder::places_in(folder).into_iter().flat_map(rustix::fs::statvfs);
-        let volumes =
-            volumes.map(|it| Self { free: it.f_bavail * it.f_frsize, size: it.f_blocks * it.f_frsize });
-        volumes.min_by_key(|volume| volume.free)
+        DataFolder::places_in(folder).iter().filter_map(|it| Self::at(it)).min_by_key(|volume| volume.free)
     }
 
     fn usual_reserve(self) -> u64 {
@@ -78,28 +80,31 @@ impl Reserve {
 
     /// The free bytes beyond the reserve and the engine's lasting claims. A disk that cannot be measured is left to fail a write.
     pub fn room(&mut self, engine: &mut DiskEngine) -> Option<u64> {
-        self.room_on(engine, Volume::of)
+        self.room_on(engine, Volume::at)
     }
 
-    fn room_on(
-        &mut self,
-        engine: &mut DiskEngine,
-        measure: impl FnOnce(&Path) -> Option<Volume>,
-    ) -> Option<u64> {
+    fn room_on(&mut self, engine: &mut DiskEngine, measure: impl Fn(&Path) -> Option<Volume>) -> Option<u64> {
         // In this order, so that rows which reach the disk meanwhile are not missed.
         let (buffered, for_compactions) = (engine.buffered_bytes(), engine.room_to_compact());
-        let Some(volume) = measure(&self.folder) else { return self.is_touched.then_some(0) };
-        let (free, reserve) = (volume.free, self.bytes_on(volume));
-        engine.note_free_disk(free.saturating_sub(2 * self.least_on(volume)));
-        engine.fit_buffers_to(free);
+        let [folder, log, state] = DataFolder::places_in(&self.folder).map(|place| measure(&place));
+        let Some(state) = state else { return self.is_touched.then_some(0) };
+        engine.note_free_disk(state.free.saturating_sub(2 * self.least_on(state)));
+        engine.fit_buffers_to(state.free);
         // A new row takes its bytes twice: in its file, and while that is compacted.
         let claimed = for_compactions + 2 * buffered;
-        let room_to_fetch = free.saturating_sub(claimed).saturating_sub(self.least_on(volume)) / 2;
-        let unclaimed = free.saturating_sub(claimed);
+        let room_to_fetch = state.free.saturating_sub(claimed).saturating_sub(self.least_on(state)) / 2;
         if room_to_fetch == 0 && self.room_to_fetch > 0 {
-            tracing::error!(free, claimed, "the disk is too full for its copies to fetch rows");
+            tracing::error!(free = state.free, claimed, "the disk is too full for its copies to fetch rows");
         }
         self.room_to_fetch = room_to_fetch;
+        // Rows claim room only on the state's volume. The one with the least left over decides.
+        let others = [folder, log].into_iter().flatten().map(|volume| (volume, 0));
+        let left = |&(volume, claimed): &(Volume, u64)| {
+            i128::from(volume.free) - i128::from(claimed) - i128::from(self.bytes_on(volume))
+        };
+        let (volume, claimed) = [(state, claimed)].into_iter().chain(others).min_by_key(left)?;
+        let (free, reserve) = (volume.free, self.bytes_on(volume));
+        let unclaimed = free.saturating_sub(claimed);
         match (std::mem::replace(&mut self.is_touched, unclaimed <= reserve), self.is_touched) {
             (false, true) => tracing::error!(
                 free,
@@ -110,8 +115,8 @@ impl Reserve {
             (true, false) => tracing::info!(free, reserve, "the disk has room again"),
             _ => {}
         }
-        self.awaits_flush = self.is_touched && free.saturating_sub(for_compactions) > reserve;
-        self.cannot_flush = free < buffered;
+        self.awaits_flush = self.is_touched && claimed > 0 && free.saturating_sub(for_compactions) > reserve;
+        self.cannot_flush = state.free < buffered;
         engine.set_short_of_room(self.is_touched);
         // Each kind of work stops a quarter of the reserve above the next, which can then still free room.
         let quarter = self.least_on(volume) / 2;
@@ -146,6 +151,11 @@ impl Reserve {
     /// The bytes that copies may take to catch up, as last measured.
     pub fn room_to_fetch(&self) -> u64 {
         self.room_to_fetch
+    }
+
+    /// The bytes of missed entries that copies may take, as last measured. Each takes disk in the log too.
+    pub fn room_for_entries(&self) -> u64 {
+        self.offer.map_or(AMPLE_SPARE, |offer| offer.spare) / 3
     }
 
     /// Whether a flush may make room, as last measured. It leaves out the rows that have been written over.
@@ -192,7 +202,9 @@ mod tests {
 
         fn room(&mut self) -> u64 {
             let measure = |it: &Path| {
-                Some(Volume { free: DISK_BYTES.saturating_sub(Self::used(it)), size: DISK_BYTES })
+                let used = || Self::used(self.2.path());
+                it.ends_with("state")
+                    .then(|| Volume { free: DISK_BYTES.saturating_sub(used()), size: DISK_BYTES })
             };
             self.1.room_on(&mut self.0, measure).unwrap()
         }
@@ -278,6 +290,18 @@ mod tests {
         assert!(Volume::of(folder.path()).unwrap().free > 0);
         std::os::unix::fs::symlink("/proc", folder.path().join("state")).unwrap();
         assert_eq!(Volume::of(folder.path()).unwrap().free, 0);
+    }
+
+    #[test]
+    fn rows_claim_no_room_on_a_volume_that_holds_only_the_log() {
+        let mut store = Store::open(tempfile::tempdir().unwrap());
+        (0..20).for_each(|key| store.put([key; 16]));
+        let rooms = [DISK_BYTES / 10 + 1_000, DISK_BYTES / 10].map(|free| {
+            let (log, large) = (Volume { free, size: DISK_BYTES }, Volume { free: 1 << 40, size: 1 << 40 });
+            store.1.room_on(&mut store.0, |it| Some(if it.ends_with("log") { log } else { large }))
+        });
+        assert_eq!(rooms, [Some(1_000), Some(0)]);
+        assert!(store.0.fitting_bytes() > Some(1 << 30));
     }
 
     #[test]

@@ -38,6 +38,7 @@ impl<T> Group<T> {
             repair_at: 0,
             is_spared: false,
             drop_at: 0,
+            room_wait: None,
             alarm_at: 0,
             proved_source: None,
             has_import_failed: false,

@@ -122,7 +122,9 @@ impl<T> Group<T> {
                 self.retry_recovery(context)
             };
         };
-        if !self.check(context, goal.source, reply.term, &reply.append) {
+        if self.must_put_off(context, &reply.append)
+            || !self.check(context, goal.source, reply.term, &reply.append)
+        {
             return;
         }
         context.pace.spend(goal.gain(&reply));

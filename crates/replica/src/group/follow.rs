@@ -83,6 +83,12 @@ impl<T> Group<T> {
             }
             RaftMessage::Append(append) if is_current && self.contradicts_commit(append) => return,
             RaftMessage::Append(_) if self.is_swamped(context) => return,
+            RaftMessage::Append(append) if is_current && self.must_put_off(context, append) => {
+                if self.has_waited_in_vain(context) {
+                    self.start_catching_up(context, from, term);
+                }
+                return;
+            }
             RaftMessage::Oldest(oldest) if is_current && !self.has_reached(*oldest) => {
                 mark!("a follower is behind the leader's oldest entry");
                 return self.start_catching_up(context, from, term);

@@ -109,7 +109,7 @@ impl<T> Group<T> {
     }
 
     /// Whether the snapshot's next chunk must wait for the disk. The first need not: it replaces all the rows that
-    /// the copy has, which may be what fills the disk. Entries never wait, since they may hold a deletion.
+    /// the copy has, which may be what fills the disk. For entries, see `missed.rs`.
     pub(super) fn awaits_room(&self, context: &Context<T>) -> bool {
         let Phase::Recovering(recovery) = &self.phase else { return false };
         let Step::Installing(_, Install { pull, keeps_rows, .. }) = &recovery.step else { return false };

@@ -12,6 +12,7 @@ mod follow;
 mod headway;
 mod install;
 mod lead;
+mod missed;
 mod older_rows;
 mod own_wait;
 mod persist;
@@ -88,6 +89,7 @@ pub(crate) struct Group<T> {
     is_spared: bool,
     /// A copy that lacks the room for a snapshot does not drop its rows again before then.
     drop_at: Millis,
+    room_wait: Option<missed::Wait>,
     /// A copy that has no sound source does not say so again before then.
     alarm_at: Millis,
     /// Since it has lacked rows, this node's have proved readable throughout.

@@ -507,6 +507,9 @@ impl<T> Group<T> {
             Some((&source, answer)) => (Goal::new(source, answer.last), answer.oldest.index),
             None => (Goal::new(context.me(), self.log().last()), 0),
         };
+        // It then goes on as if the others had cut their logs beyond its own.
+        let oldest =
+            if self.has_waited_in_vain(context) { oldest.max(self.log().last().index + 1) } else { oldest };
         let needs_snapshot = !self.record.has_state() || self.raft.raft_log.committed < oldest;
         let wants_repair = self.record.contents == Contents::Damaged
             && self.is_learner(context)
@@ -605,7 +608,7 @@ impl<T> Group<T> {
     }
 }
 
-fn is_sound<T>(context: &Context<T>, node: NodeId, answer: &Answer) -> bool {
+pub(super) fn is_sound<T>(context: &Context<T>, node: NodeId, answer: &Answer) -> bool {
     answer.record.contents == Contents::Whole && context.peers.is_readable(node, answer.vouch)
 }
 

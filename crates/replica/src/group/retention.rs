@@ -202,6 +202,7 @@ impl<T> Group<T> {
     fn flushes_kept_for_lag(&self, context: &Context<T>) -> usize {
         match context.is_nearly_full {
             false => FLUSHES_KEPT_FOR_LAG,
+            true if self.wait_for_room().is_some() => 0,
             true if self.has_member_silent_for(context, context.config.demote_ms) => 0,
             true => FLUSHES_KEPT_FOR_TRANSFER,
         }

@@ -71,6 +71,11 @@ impl<E: Engine, T> Replicas<E, T> {
         self.context.room_to_fetch = bytes;
     }
 
+    /// Copies that lag take in so many more bytes of entries, unless their shards need them.
+    pub fn set_room_for_entries(&mut self, bytes: u64) {
+        self.context.room_for_entries = bytes;
+    }
+
     /// Then this node falls silent, since only a silent one is demoted and replaced.
     pub fn is_disk_stuck(&self) -> bool {
         self.context.log.unsynced_for > self.context.config.stall_ms()

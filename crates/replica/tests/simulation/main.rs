@@ -11,6 +11,7 @@ mod followers;
 mod fuzz;
 mod history;
 mod late_takeovers;
+mod missed;
 mod own_waits;
 mod pace;
 mod packing;
