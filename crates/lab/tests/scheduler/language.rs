@@ -91,7 +91,11 @@ pub fn increment(doc: &str) -> Vec<Op> {
 }
 
 pub fn padded(number: u64, pad: usize) -> Json {
-    if pad == 0 { Json::of(&number) } else { Json::from_compact(format!("\"{number}{}\"", " ".repeat(pad))) }
+    if pad == 0 {
+        return Json::of(&number);
+    }
+    // `format!` would take twice the room, which tests of memory would count.
+    Json::from_compact(["\"", &number.to_string(), &" ".repeat(pad), "\""].concat())
 }
 
 pub fn number(value: &Json) -> u64 {

@@ -131,4 +131,20 @@ mod tests {
         assert_eq!(take_all(&mut lines, tidewell_gateway::PATIENCE), [100]);
         assert_eq!((lines.lines.len(), lines.waiting), (0, 0));
     }
+
+    /// What counts as unsent when so many spaces each have 100 reads, and no answer leaves.
+    fn unsent_bytes_of(spaces: usize) -> usize {
+        let mut lines = ReadLines::default();
+        (0..100 * spaces).for_each(|job| lines.add(line(&format!("s{}", job % spaces), true), job, 0));
+        take_all(&mut lines, 0).len() * EXPECTED_BYTES
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: answers take")]
+    fn known_issue_answers_to_many_spaces_reads_have_no_bound_in_all() {
+        assert_eq!(unsent_bytes_of(1), UNSENT_BYTES);
+        let unsent = unsent_bytes_of(100);
+        // The manual allows 32 MiB for each node that asks.
+        assert!(unsent <= 64 << 20, "known issue: answers take {unsent} bytes");
+    }
 }
