@@ -8,6 +8,7 @@ mod model;
 mod placement;
 mod repairs;
 mod restores;
+mod setbacks;
 mod spells;
 mod uneven;
 mod zones;

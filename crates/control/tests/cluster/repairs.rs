@@ -8,7 +8,7 @@ use crate::model::{Cluster, Space};
 use crate::placement::{assert_whole, copies_on, fill, grown_to, store};
 
 /// Each shard has hundreds of megabytes, and takes so long to copy.
-fn loaded(stores: usize, copy_time: u64) -> Cluster {
+pub fn loaded(stores: usize, copy_time: u64) -> Cluster {
     let mut cluster = grown_to(stores);
     fill(&mut cluster, 960, Space { load: 5, bytes: 12 << 20 });
     cluster.settle();
@@ -17,7 +17,7 @@ fn loaded(stores: usize, copy_time: u64) -> Cluster {
     cluster
 }
 
-fn bystander(cluster: &Cluster) -> usize {
+pub fn bystander(cluster: &Cluster) -> usize {
     (0..).find(|&number| !cluster.groups[&0].route.replicas.contains(&store(number).id())).unwrap()
 }
 

@@ -31,6 +31,7 @@ mod queries;
 mod random;
 mod reference;
 mod scale;
+mod slow_neighbours;
 mod split_waves;
 mod stale;
 mod starvation;

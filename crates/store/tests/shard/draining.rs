@@ -20,7 +20,7 @@ fn emit(world: &mut World, source: &str, targets: &[&str]) {
 }
 
 /// Takes a call to its target, and its answer back.
-fn carry(world: &mut World, courier: &mut Courier, call: Message) {
+pub fn carry(world: &mut World, courier: &mut Courier, call: Message) {
     let (now, own_id) = (world.now.mono, world.call_id());
     let Message::Call { id, space, request, issued } = call else { unreachable!() };
     world.drive(|shard, context| {

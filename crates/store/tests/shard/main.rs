@@ -45,6 +45,7 @@ mod schedules;
 mod secrets;
 mod shorthand;
 mod splits;
+mod stalls;
 mod stamps;
 mod timers;
 mod tokens;
