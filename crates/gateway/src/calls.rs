@@ -90,10 +90,19 @@ impl Calls {
         message: &str,
         attempt: impl Fn() -> Attempt,
     ) -> Result<T, ApiError> {
+        self.repeat_while(|error| error.message == message, attempt).await
+    }
+
+    /// The same, for any refusal that may pass.
+    pub async fn repeat_while<T, Attempt: Future<Output = Result<T, ApiError>>>(
+        &self,
+        may_pass: impl Fn(&ApiError) -> bool,
+        attempt: impl Fn() -> Attempt,
+    ) -> Result<T, ApiError> {
         let (deadline, mut pause) = (self.deadline(), RETRY_PAUSE);
         loop {
             match attempt().await {
-                Err(error) if error.message == message && !self.is_past(deadline) => {
+                Err(error) if may_pass(&error) && !self.is_past(deadline) => {
                     tokio::time::sleep(pause).await;
                     pause = HOLDER_CHECKS.min(2 * pause);
                 }

@@ -8,6 +8,7 @@ use std::time::Instant;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use tidewell_gateway::{Backend, Claims, CompileError, Config, Gateway, TokenKey};
+use tidewell_model::backup::{RestoreBatch, RestoreStep};
 use tidewell_model::cluster::{Answer, ClusterStatus, Liveness, NodeInfo, NodeStatus, Question, Role};
 use tidewell_model::event::{EventId, EventStatus};
 use tidewell_model::feed::Holder;
@@ -179,6 +180,22 @@ async fn a_wait_posts_once_and_then_asks_in_slices() {
         other => panic!("{other:?}"),
     });
     assert_eq!(kinds.collect::<Vec<_>>(), ["post", "event", "event", "event"]);
+}
+
+#[tokio::test]
+async fn a_restores_step_that_finds_no_room_is_repeated_without_the_others() {
+    let (done, full) =
+        (|| Ok(Response::Restored(None)), || Err(ApiError::new(ErrorCode::Overloaded, "full").into()));
+    let rig = Rig::new(false, [done(), full(), full(), done()]).await;
+    let steps = Vec::from(["a", "b"].map(|space| (space.parse().unwrap(), RestoreStep::Write(Vec::new()))));
+    let body = String::from_utf8(postcard::to_stdvec(&RestoreBatch { backup: 1, steps }).unwrap()).unwrap();
+    let rest = format!("Content-Length: {}\r\n\r\n{body}", body.len());
+    assert_has(&rig.exchange("POST /v1/restore", &rest).await, &["200 OK"]);
+    let spaces = rig.received().into_iter().map(|(_, message)| match message {
+        Message::Call { space, .. } => space.to_string(),
+        other => panic!("{other:?}"),
+    });
+    assert_eq!(spaces.collect::<Vec<_>>(), ["a", "b", "b", "b"]);
 }
 
 #[tokio::test]

@@ -235,7 +235,9 @@ pub async fn restore(
         if is_new && gateway.backend.version() < SEVENTH {
             return Err(unavailable("this node has yet to hear that the upgrade has been finalized"));
         }
-        calls.push(gateway.calls.ask_as(&space, Request::Restore(backup, step), issued));
+        // If the whole batch were sent again, its other steps would use up the room that this one waits for.
+        let attempt = move || gateway.calls.ask_as(&space, Request::Restore(backup, step.clone()), issued);
+        calls.push(gateway.calls.repeat_while(|error| error.code == ErrorCode::Overloaded, attempt));
     }
     // A step that can stop early comes alone.
     match calls.try_collect::<Vec<_>>().await?.pop() {
