@@ -292,6 +292,19 @@ fn a_restore_of_one_space_tells_which_of_the_backups_work_is_still_pending() {
     assert_eq!(found, ["POST+", "POST-", "delayed+", "effect+", "event+", "event-"]);
 }
 
+#[test]
+fn a_timer_that_has_fallen_due_since_the_backup_is_still_pending_behind_its_marker() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    world.emit("a", vec![send_later("1", 500, None), send_later("2", 500, None)]);
+    let rows = Vec::from_iter(Contents::of(rows_of(world)).unwrap().pending.into_iter().map(|(_, row)| row));
+    world.post("a");
+    world.pass(1_000);
+    world.ok("a", put_back(1, PutBack::Close));
+    let marks = expect!(Response::Restored, world.ok("a", put_back(1, PutBack::Rows(rows)))).unwrap();
+    assert_eq!(marks, "++");
+}
+
 pub fn put_back(run: u64, step: PutBack) -> Request {
     Request::Restore(run, RestoreStep::PutBack(step))
 }

@@ -17,11 +17,13 @@ pub(super) struct PendingWork<'a> {
     stored: Reader<'a>,
     /// By tag, the first numbers of keys under their second, which stays the same when a row moves.
     places: HashMap<u8, HashMap<u64, u64>>,
+    /// The keys of the timers that are behind a marker, by their numbers.
+    due: Option<HashMap<u64, (u64, u64)>>,
 }
 
 impl<'a> PendingWork<'a> {
     pub fn of(stored: Reader<'a>) -> Self {
-        Self { stored, places: HashMap::default() }
+        Self { stored, places: HashMap::default(), due: None }
     }
 
     pub fn has(&mut self, saved: &StoredRow) -> Result<bool> {
@@ -57,8 +59,20 @@ impl<'a> PendingWork<'a> {
             None if due >= HELD => self.find(&TIMERS, number)?,
             found => found,
         };
-        let now = waiting.or(self.find(&DUE_TIMERS, number)?.map(|due| due.timer));
+        let now = waiting.or(self.find_due(number)?);
         Ok(now.map(|now| (now.set_at, &now.letter) == (saved.set_at, &saved.letter)))
+    }
+
+    fn find_due(&mut self, number: u64) -> Result<Option<Timer>> {
+        if self.due.is_none() {
+            let due = self.due.insert(HashMap::default());
+            self.stored.scan(&DUE_TIMERS, &Span::all(), |key, row| {
+                due.extend(DUE_TIMERS.decode(row).ok().map(|it| it.timer_key.1).zip(pair_in(key)));
+                Ok(due.len() < SEARCHED_KEYS)
+            })?;
+        }
+        let Some(key) = self.due.as_ref().and_then(|due| due.get(&number)) else { return Ok(None) };
+        Ok(self.stored.get(&DUE_TIMERS, key)?.map(|due| due.timer))
     }
 
     fn find<R: Row, O>(&mut self, family: &Family<(u64, u64), R, O>, number: u64) -> Result<Option<R>> {
