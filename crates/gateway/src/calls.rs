@@ -90,13 +90,14 @@ impl Calls {
         message: &str,
         attempt: impl Fn() -> Attempt,
     ) -> Result<T, ApiError> {
-        self.repeat_while(|error| error.message == message, attempt).await
+        self.repeat_while(|error| error.message == message, HOLDER_CHECKS, attempt).await
     }
 
     /// The same, for any refusal that may pass.
     pub async fn repeat_while<T, Attempt: Future<Output = Result<T, ApiError>>>(
         &self,
         may_pass: impl Fn(&ApiError) -> bool,
+        longest_pause: Duration,
         attempt: impl Fn() -> Attempt,
     ) -> Result<T, ApiError> {
         let (deadline, mut pause) = (self.deadline(), RETRY_PAUSE);
@@ -104,7 +105,7 @@ impl Calls {
             match attempt().await {
                 Err(error) if may_pass(&error) && !self.is_past(deadline) => {
                     tokio::time::sleep(pause).await;
-                    pause = HOLDER_CHECKS.min(2 * pause);
+                    pause = longest_pause.min(2 * pause);
                 }
                 answer => return answer,
             }

@@ -1,6 +1,7 @@
 //! What `tidewell backup` and `tidewell restore` ask of a cluster. Rows and cursors travel in postcard's encoding.
 
 use std::hash::{BuildHasher, RandomState};
+use std::time::Duration;
 
 use futures_util::TryStreamExt;
 use futures_util::future::{join_all, try_join_all};
@@ -15,7 +16,7 @@ use tidewell_model::backup::{
 use tidewell_model::caller::Call;
 use tidewell_model::era::Era;
 use tidewell_model::following::{BackupNotice, LogCursor, MarkedCut, MarkedShard, Saved};
-use tidewell_model::message::Issued;
+use tidewell_model::message::{Issued, Room};
 use tidewell_model::request::{Request, Response};
 use tidewell_model::settings::{SETTINGS_BYTES, Settings};
 use tidewell_model::storage::HashRange;
@@ -34,6 +35,8 @@ const CURSOR_BYTES: usize = 64 << 10;
 /// Any row has once been part of an edit.
 const BATCH_BYTES: usize = limits::EDIT_BYTES;
 const STEPS_AT_ONCE: usize = 64;
+/// So often that a step which waits for disk misses no ration.
+const ROOM_CHECKS: Duration = Duration::from_millis(Room::EVERY / 2);
 
 /// All have one length in a message, so that a simulated run repeats itself.
 fn new_pin() -> u64 {
@@ -237,7 +240,11 @@ pub async fn restore(
         }
         // If the whole batch were sent again, its other steps would use up the room that this one waits for.
         let attempt = move || gateway.calls.ask_as(&space, Request::Restore(backup, step.clone()), issued);
-        calls.push(gateway.calls.repeat_while(|error| error.code == ErrorCode::Overloaded, attempt));
+        calls.push(gateway.calls.repeat_while(
+            |error| error.code == ErrorCode::Overloaded,
+            ROOM_CHECKS,
+            attempt,
+        ));
     }
     // A step that can stop early comes alone.
     match calls.try_collect::<Vec<_>>().await?.pop() {

@@ -27,6 +27,8 @@ use crate::client::{Client, NoAnswer, Refusal, Request};
 const STEPS_IN_A_BATCH: usize = 1_000;
 const BYTES_IN_A_BATCH: usize = 8 << 20;
 const BYTES_IN_A_STEP: usize = 1 << 20;
+/// So few that they fit what a store with little free disk takes at once.
+const ROW_BYTES_IN_A_STEP: usize = 256 << 10;
 const NOTHING: &str = "nothing was restored";
 
 #[derive(Debug, thiserror::Error)]
@@ -89,7 +91,7 @@ fn steps_of(
     step: fn(Vec<StoredRow>) -> RestoreStep,
 ) -> impl Iterator<Item = (Name, RestoreStep)> {
     pieces.into_iter().flat_map(move |Piece { space, rows }| {
-        batches(rows, usize::MAX, BYTES_IN_A_STEP).map(move |rows| (space.clone(), step(rows)))
+        batches(rows, usize::MAX, ROW_BYTES_IN_A_STEP).map(move |rows| (space.clone(), step(rows)))
     })
 }
 
