@@ -8,4 +8,4 @@
 
 **Fix.** An incomplete body without a length or chunks has broken off, and is asked for again. That holds for the compression of whole answers too. One with a length stays final, since its server meant it.
 
-**Tests.** `an_event_stream_is_utf_8_…`, `only_padding_may_follow_…`, `a_member_that_is_cut_short_…`.
+**Tests.** `an_event_stream_is_utf_8_…`, `only_padding_may_follow_…`, `a_member_that_is_cut_short_…`. Two older tests of whole answers expected an error for a body that ended with its connection, and then waited in vain for it. Their broken bodies now have a length, and `a_body_that_is_cut_off_is_asked_for_again` has those without one.

@@ -129,26 +129,29 @@ fn a_compressed_body_arrives_as_its_text_or_as_an_error() {
 }
 
 #[test]
-fn a_compressed_body_is_empty_only_if_the_head_says_so() {
+fn a_compressed_body_is_empty_if_the_head_says_so() {
     let closed = |head: &str| format!("HTTP/1.1 {head}\r\nconnection: close\r\n\r\n").into_bytes();
-    let [cut, empty @ ..] = replies_to([
-        closed("200 OK\r\ncontent-encoding: gzip"),
+    let empty = replies_to([
+        response("200 OK\r\ncontent-encoding: gzip\r\ntransfer-encoding: chunked", b"0\r\n\r\n"),
         closed("200 OK\r\ncontent-encoding: gzip\r\ncontent-length: 0"),
         closed("204 Nothing\r\ncontent-encoding: gzip"),
         closed("205 Reset\r\ncontent-encoding: gzip"),
         closed("304 Same\r\ncontent-encoding: br"),
         closed("200 OK\r\ncontent-encoding: identity"),
     ]);
-    assert_contains(&cut["error"]["message"], "cannot be decompressed");
     empty.iter().for_each(|reply| assert_eq!(reply["body"], "", "{reply}"));
 }
 
 #[test]
 fn a_body_that_is_cut_off_is_asked_for_again() {
     let server = Server::answering(|requests| {
-        let body = gzip(TEXT);
-        let head = format!("200 OK\r\ncontent-encoding: gzip\r\ncontent-length: {}", body.len());
-        Some(response(&head, if requests.len() == 1 { &body[..15] } else { &body }))
+        let (head, body) = ("200 OK\r\ncontent-encoding: gzip", gzip(TEXT));
+        Some(match requests.len() {
+            1 => response(&format!("{head}\r\ncontent-length: {}", body.len()), &body[..15]),
+            2 => response(head, &body[..15]),
+            3 => response(head, b""),
+            _ => response(head, &body),
+        })
     });
     let space = caller_on(cluster_that_may_reach(&server));
     space.run("poke", json!(server.url()));
@@ -175,7 +178,8 @@ fn a_removed_programs_request_goes_on_and_its_successor_gets_the_reply_only_by_a
 #[test]
 fn a_compressed_body_is_whole_or_an_error_however_its_coding_is_named() {
     let coded = |coding: &str, body: &[u8]| {
-        response(&format!("200 OK\r\ncontent-type: a/b; charset=latin1\r\ncontent-encoding: {coding}"), body)
+        let head = format!("200 OK\r\ncontent-type: a/b; charset=latin1\r\ncontent-encoding: {coding}");
+        response(&format!("{head}\r\ncontent-length: {}", body.len()), body)
     };
     let (mut zlib, mut bare) = (
         ZlibEncoder::new(Vec::new(), Compression::default()),
@@ -197,6 +201,7 @@ fn a_compressed_body_is_whole_or_an_error_however_its_coding_is_named() {
     ]);
     replies[..4].iter().for_each(|reply| assert_eq!(reply["body"], "one two"));
     replies[4..].iter().for_each(|reply| assert_eq!(reply["error"]["code"], "undeliverable", "{reply}"));
+    assert_contains(&replies[4]["error"]["message"], "cannot be decompressed");
 }
 
 #[test]
