@@ -165,6 +165,28 @@ fn a_large_state_comes_in_pages_and_agrees_with_the_writes_between_them() {
 }
 
 #[test]
+fn a_space_that_is_deleted_while_its_state_is_read_gives_no_part_of_a_commit() {
+    for is_used_again in [true, false] {
+        let team = new_space();
+        for part in 0..14 {
+            let docs = (0..1_000).map(|n| (format!("d/{part:02}{n:03}"), format!("{n:0999}")));
+            team.send("POST commit", json!({ "set": Value::from_iter(docs) })).is(200);
+        }
+        add_feed(&team, "");
+        let mut consumer = Consumer::of(&team, "");
+        while consumer.copy.is_empty() {
+            assert!(consumer.page().1);
+        }
+        stdout(&command(&team, "spaces delete team --yes"));
+        if is_used_again {
+            team.present_tenant().send("POST commit", json!({ "set": { "a": 1, "z": 2 } })).is(200);
+        }
+        let expected = ["team reset", "team a:1", "team z:2"];
+        assert_eq!(in_short(&consumer.catch_up()), expected[..if is_used_again { 3 } else { 1 }]);
+    }
+}
+
+#[test]
 fn a_restore_and_a_deletion_reset_their_space_alone() {
     let team = new_space();
     let other = beside(&team, "other");

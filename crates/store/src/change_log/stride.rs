@@ -245,7 +245,8 @@ impl Walk<'_> {
         let hash = hash_of_name(space);
         match (record.subject.kind, self.track.given(hash, space)) {
             (_, Given::Nothing) => {}
-            (Kind::Restored, _) => self.track.take_back(hash),
+            // How far the state had been read says nothing of the documents that come after a reset.
+            (Kind::Restored, _) | (Kind::Reset, Given::Through(_)) => self.track.take_back(hash),
             (Kind::Commit, Given::Through(last)) => {
                 mark!("a space changes while a consumer reads its state");
                 let docs: Vec<_> = record.docs().collect::<Option<_>>()?;
