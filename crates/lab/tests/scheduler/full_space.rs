@@ -280,7 +280,8 @@ fn beyond_its_share_a_confined_run_fails_for_its_result_unless_that_is_very_smal
 
 fn customers_total(world: &mut World) -> Option<u64> {
     let docs = world.try_read(SPACE, Selection::Ids(vec![id("@customer/all")])).ok()?.docs;
-    Some(number(&docs[0].1.clone().unwrap().value.ok()?))
+    let total = docs[0].1.clone().unwrap().value;
+    Some(number(&total.map_err(|error| assert_eq!(error.code, EventErrorCode::LimitExceeded)).ok()?))
 }
 
 /// Twenty indexes hold `docs/0` to `docs/9`. Deleting `big/0` to `big/7` gives them room again.

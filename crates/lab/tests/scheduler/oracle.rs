@@ -36,6 +36,7 @@ pub struct History {
     pub waves: BTreeMap<(Name, Epoch, u64), Arc<Wave>>,
     pub outcomes: BTreeMap<EventId, Outcome>,
     pub loads_may_fail: bool,
+    has_size_limit: bool,
     /// By the world's clock.
     pub now: Millis,
     /// A test may keep followed values behind an import from then on. Writes wait only so long for any of their loads.
@@ -86,6 +87,10 @@ impl Line {
 }
 
 impl History {
+    pub fn new(has_size_limit: bool) -> Self {
+        Self { has_size_limit, ..Self::default() }
+    }
+
     pub fn spaces(&self) -> impl Iterator<Item = Name> + '_ {
         self.spaces.keys().cloned()
     }
@@ -430,7 +435,8 @@ impl Replay<'_> {
 
     /// The model has no limit of size.
     fn lacks_share(&self, id: &DocId, value: Option<&DerivedValue>) -> bool {
-        id.program().is_some_and(|program| self.confined.iter().any(|it| it.as_str() == program))
+        self.history.has_size_limit
+            && id.program().is_some_and(|program| self.confined.iter().any(|it| it.as_str() == program))
             && matches!(value, Some(Err(error)) if error.message.ends_with(NO_ROOM_TO_GROW))
     }
 
