@@ -2,7 +2,8 @@
 //!
 //! Leaders write only what the stores that they hear from can take. So what a store has missed takes from its own room, and
 //! waits for more. It may hold the very deletions that would make room, so in the end the copy gives its rows up for a
-//! snapshot. A copy that its group needs never waits. See `journal/bugs/a-returning-store-filled-its-disk.md`.
+//! snapshot. A copy that its group needs keeps its rows, and goes on waiting.
+//! See `journal/bugs/a-returning-store-filled-its-disk.md`.
 
 use tidewell_model::cluster::CONTROL_GROUP;
 use tidewell_model::{Millis, NodeId, mark};
@@ -27,7 +28,7 @@ impl<T> Group<T> {
         if end >= append.commit || end <= last_index || self.id == CONTROL_GROUP {
             return false;
         }
-        if context.room_for_entries == 0 && self.can_be_done_without(context) {
+        if context.room_for_entries == 0 {
             mark!("entries that a copy has missed wait for room");
             let since = self.wait_for_room().map_or(context.now, |wait| wait.since);
             self.room_wait = Some(Wait { last_index, since });

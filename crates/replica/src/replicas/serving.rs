@@ -71,7 +71,7 @@ impl<E: Engine, T> Replicas<E, T> {
         self.context.room_to_fetch = bytes;
     }
 
-    /// Copies that lag take in so many more bytes of entries, unless their shards need them.
+    /// Copies that lag take in so many more bytes of entries.
     pub fn set_room_for_entries(&mut self, bytes: u64) {
         self.context.room_for_entries = bytes;
     }

@@ -69,13 +69,14 @@ fn a_copy_that_gets_no_room_for_missed_entries_gives_its_rows_up_for_a_snapshot(
 }
 
 #[test]
-#[should_panic(expected = "known issue: it takes more than its room")]
-fn known_issue_a_copy_that_its_shard_needs_takes_missed_entries_without_room() {
+fn a_copy_that_its_shard_needs_keeps_its_rows_and_takes_no_more_than_its_room() {
     let (mut cluster, node) = with_one_behind(false);
     let end = applied(&cluster, (node + 1) % 3);
     cluster.run(3_000);
     cluster.crash((node + 1) % 3);
     cluster.run(60_000);
     assert!(cluster.status(node, 1).unwrap().has_state);
-    assert!(applied(&cluster, node) < end, "known issue: it takes more than its room");
+    assert!(applied(&cluster, node) < end);
+    make_room(&mut cluster, node);
+    cluster.await_that("the rest", |cluster| applied(cluster, node) >= end);
 }
