@@ -244,13 +244,13 @@ fn no_run_sees_half_a_release_and_each_rollout_ends() {
         summary.counts["runs under a release"] > 1_000 && summary.counts["releases and rollbacks"] > 50,
         "{summary}"
     );
-    for mark in [
-        "store: a new space begins with its release",
-        "store: a space cannot take its release",
-        "replica: a split is applied",
-    ] {
+    for mark in ["store: a new space begins with its release", "replica: a split is applied"] {
         assert!(summary.marks[mark] > 0, "{summary}");
     }
+    // About one seed in twelve gets there.
+    let (rare, more) =
+        ("store: a space cannot take its release", run_all(16..64, tidewell_lab::sim::run_releases));
+    assert!(summary.marks[rare] + more.marks[rare] > 0, "{more}");
 }
 
 #[test]

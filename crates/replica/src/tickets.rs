@@ -4,6 +4,9 @@
 //! the marker there agrees. So each copy has a **ticket**: the boot id of the start in which it last had to ask every
 //! voter. Those have synced the ticket before they answered. A copy that comes back with a superseded one is thus
 //! found out by any quorum.
+//!
+//! One voter that knows another ticket proves nothing, since its own disk may be the old one. The claim is then **disputed**,
+//! and the copy does not pass for sound until a quorum has confirmed it after all, or it has recovered.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -54,7 +57,7 @@ pub(crate) struct Since {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Tickets {
     own: BTreeMap<ShardId, Recall>,
-    /// The newest last.
+    /// The newest last. Under this node's own id is the ticket with which another has disputed its claim.
     others: BTreeMap<(ShardId, NodeId), Vec<BootId>>,
     /// The copies that a salvage has kept, and their children. Each may have the last rows of a shard that split off later.
     #[serde(deserialize_with = "empty_if_missing")]
@@ -113,6 +116,18 @@ impl Tickets {
             known.drain(..known.len().saturating_sub(KEPT_FOR_A_COPY));
             self.has_changed = true;
         }
+    }
+
+    pub fn is_disputed(&self, group: ShardId, me: NodeId) -> bool {
+        self.of(group, me).is_some()
+    }
+
+    pub fn dispute(&mut self, group: ShardId, me: NodeId, boot: BootId) {
+        self.note(group, me, Ticket { boot, is_claim: true });
+    }
+
+    pub fn end_dispute(&mut self, group: ShardId, me: NodeId) {
+        self.has_changed |= self.others.remove(&(group, me)).is_some();
     }
 
     pub fn is_salvaged(&self, group: ShardId) -> bool {

@@ -13,8 +13,8 @@ use super::{Group, Phase};
 use crate::Role;
 use crate::context::Context;
 use crate::layout::{Layout, Record};
-use crate::tickets::{Recall, Since};
-use crate::wire::Answer;
+use crate::tickets::{Recall, Since, Ticket};
+use crate::wire::{Answer, Message};
 
 /// After this many probes, a voter that has not answered is named to the operator.
 const PROBES_BEFORE_NAMING: u32 = 10;
@@ -24,7 +24,21 @@ impl<T> Group<T> {
     pub(super) fn forfeit_ticket(&mut self, context: &mut Context<T>) {
         if self.ticket.is_claim {
             self.ticket = context.new_ticket;
-            context.tickets.set_own(self.id, None);
+            context.tickets.set_own(self.id, self.is_disputed(context).then_some(Recall::Faulty));
+        }
+    }
+
+    fn is_disputed(&self, context: &Context<T>) -> bool {
+        context.tickets.is_disputed(self.id, context.me())
+    }
+
+    /// A claim does not replace the earlier ticket that an old disk knows, so the others must hear that it has held.
+    fn uphold_claim(&mut self, context: &mut Context<T>, unconvinced: Vec<NodeId>) {
+        context.tickets.end_dispute(self.id, context.me());
+        let ticket = Some(Ticket { is_claim: false, ..self.ticket });
+        for node in unconvinced {
+            let answer = Answer { ticket, ..self.answer_for(context, node, None) };
+            self.send_with_tickets(context, node, Message::Answer(Box::new(answer)));
         }
     }
 
@@ -32,6 +46,7 @@ impl<T> Group<T> {
         let since =
             Since { recovered, contender: self.contender_index, generation: self.record.layout.generation };
         context.tickets.set_own(self.id, Some(Recall::WholeSince(self.ticket.boot, since)));
+        context.tickets.end_dispute(self.id, context.me());
         context.tickets.end_salvage(self.id);
         context.tickets.end_halt(self.id, since.generation);
     }
@@ -51,7 +66,7 @@ impl<T> Group<T> {
 
     /// Whether nothing speaks against this copy's disk. It may be old all the same.
     pub fn seems_sound(&self, context: &Context<T>) -> bool {
-        !self.lost && context.tickets.own(self.id) != Some(Recall::Faulty)
+        !self.lost && context.tickets.own(self.id) != Some(Recall::Faulty) && !self.is_disputed(context)
     }
 
     pub(super) fn may_do_without(&self, context: &Context<T>, node: NodeId) -> bool {
@@ -89,14 +104,11 @@ impl<T> Group<T> {
             _ => None,
         };
         let is_usable = self.record.has_state() || lagged_in.is_some() && self.claim().is_some();
-        let has_all_answers = || self.unheard(context, recovery, survey).next().is_none();
-        if recovery.answers.values().any(|answer| answer.askers_ticket.is_some() && !confirms(answer)) {
-            tracing::warn!(group = self.id, "this store has run on another disk since it wrote this one");
-            mark!("a copy's ticket has been superseded");
-            self.note_forgetfulness(context);
-            self.start_recovery(context);
-        } else if is_usable && !is_behind && layouts.iter().all(is_confirmed) {
+        let rival = recovery.answers.values().filter(|it| !confirms(it)).find_map(|it| it.askers_ticket);
+        if is_usable && !is_behind && layouts.iter().all(is_confirmed) {
             mark!("a copy is proved current");
+            let unconvinced = survey.contenders.iter().copied().filter(|it| !is_confirmed_by(it)).collect();
+            self.uphold_claim(context, unconvinced);
             if let Some(recovery) = self.recovery().filter(|_| lagged_in.is_some()) {
                 recovery.lagged_in = lagged_in;
                 self.ticket.is_claim = false;
@@ -105,8 +117,20 @@ impl<T> Group<T> {
                 self.touch_log(context);
                 self.set_step(context, Step::Finishing);
             }
-        } else if has_all_answers() && context.has_other_stores.is_some() {
-            mark!("a claim cannot be confirmed");
+            return;
+        }
+        if let Some(rival) = rival {
+            context.tickets.dispute(self.id, context.me(), rival);
+        }
+        let is_disputed = self.is_disputed(context);
+        let has_all_answers = self.unheard(context, recovery, survey).next().is_none();
+        if has_all_answers && (is_disputed || context.has_other_stores.is_some()) {
+            if is_disputed {
+                tracing::warn!(group = self.id, "this store has run on another disk since it wrote this one");
+                mark!("a copy's ticket has been superseded");
+            } else {
+                mark!("a claim cannot be confirmed");
+            }
             self.forfeit_ticket(context);
             self.start_recovery(context);
         }

@@ -70,9 +70,13 @@ impl<T> Group<T> {
         }
     }
 
-    pub(super) fn send_answer(&self, context: &mut Context<T>, to: NodeId, nonce: Option<u64>) {
+    pub(super) fn answer_for(&self, context: &Context<T>, to: NodeId, nonce: Option<u64>) -> Answer {
         let (askers_ticket, starts) = (context.tickets.of(self.id, to), self.latest_starts(context));
-        let answer = Answer { askers_ticket, starts, ..self.own_answer(context, nonce) };
+        Answer { askers_ticket, starts, ..self.own_answer(context, nonce) }
+    }
+
+    pub(super) fn send_answer(&self, context: &mut Context<T>, to: NodeId, nonce: Option<u64>) {
+        let answer = self.answer_for(context, to, nonce);
         self.send_with_tickets(context, to, Message::Answer(Box::new(answer)));
     }
 

@@ -1,5 +1,6 @@
 //! Restarts beside a voter that stays away: those that need not wait for it, and those that must.
 
+use tidewell_model::era::Era;
 use tidewell_model::storage::Table;
 use tidewell_replica::{Intent, LogBatch, LogWrite, Marker, Role};
 
@@ -130,6 +131,77 @@ fn a_store_that_has_run_on_another_machine_since_is_not_current_on_the_first() {
     leave_node_2_behind(&mut cluster);
     cluster.restart(2);
     (cluster.nodes[1].disk, cluster.markers[1]) = first_home;
+    demand_a_wait_for_node_0(&mut cluster);
+}
+
+/// Node 1 is back on a disk from before node 0's reboot, and so has its former ticket. Node 0 restarts, and node 2 is cut off.
+fn with_an_old_disk_that_disputes_node_0(seed: u64) -> Cluster {
+    let mut cluster = with_power(seed);
+    let old = cluster.nodes[1].disk.duplicate();
+    cluster.markers[0] = Marker::default();
+    cluster.restart(0);
+    cluster.write(0);
+    cluster.await_that("the reboot", Cluster::is_whole);
+    cluster.isolate(2);
+    cluster.crash(0);
+    cluster.restart_with(1, old);
+    cluster.start(0);
+    cluster.run(2_000);
+    cluster
+}
+
+#[test]
+fn an_old_disk_does_not_make_a_restarted_voter_doubt_its_own() {
+    for seed in 0..40 {
+        let mut cluster = with_an_old_disk_that_disputes_node_0(seed);
+        if seed % 2 == 1 {
+            cluster.restart(0);
+            cluster.run(1_000);
+        }
+        cluster.cuts.clear();
+        cluster.write(0);
+        cluster.check();
+        assert_eq!(Era::of(cluster.core(0).route(1).unwrap().term), Era::default(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_store_that_had_an_old_disk_can_later_confirm_the_voter_that_it_disputed() {
+    for seed in 0..40 {
+        let mut cluster = with_an_old_disk_that_disputes_node_0(seed);
+        cluster.cuts = [(0, 2), (2, 0)].into();
+        cluster.run(2_000);
+        cluster.cuts.clear();
+        cluster.await_that("all three", Cluster::is_whole);
+        cluster.crash(2);
+        cluster.restart(0);
+        cluster.write(0);
+        cluster.start(2);
+        cluster.check();
+    }
+}
+
+#[test]
+fn a_disputed_copy_is_not_taken_for_sound_after_a_reboot() {
+    let mut cluster = with_power(1);
+    cluster.crash(1);
+    let first_home = (cluster.nodes[1].disk.duplicate(), std::mem::take(&mut cluster.markers[1]));
+    cluster.start(1);
+    leave_node_2_behind(&mut cluster);
+    (cluster.nodes[1].disk, cluster.markers[1]) = first_home;
+    // Its start's number then passes that of the other machine's, so only the ticket gives it away.
+    cluster.isolate(1);
+    for _ in 0..3 {
+        cluster.start(1);
+        cluster.run(100);
+        cluster.crash(1);
+    }
+    cluster.cuts.clear();
+    cluster.start(1);
+    cluster.run(1_000);
+    assert!(!cluster.status(1, 1).unwrap().seems_sound);
+    cluster.has_power = false;
+    cluster.crash(1);
     demand_a_wait_for_node_0(&mut cluster);
 }
 
@@ -473,7 +545,7 @@ fn a_former_learner_proves_no_disk_current_after_a_restart_either() {
 fn a_copy_that_missed_the_restore_of_a_backup_restarts_beside_a_dead_voter() {
     let mut cluster = with_power(1);
     cluster.crash(1);
-    cluster.core(0).reach_era(1, tidewell_model::era::Era::SECOND).unwrap();
+    cluster.core(0).reach_era(1, Era::SECOND).unwrap();
     cluster.write(0);
     cluster.crash(2);
     cluster.core(0).want_engine_flush();
