@@ -7,6 +7,6 @@ With `state` as a link, the link itself was set aside, and the rows were fetched
 
 **Fix.** The files of such a part are copied to `corrupt-N`, synced, and then deleted. The reserve goes by the fullest of the three places.
 
-**What stays.** The data folder's own volume needs room for that copy, and a file that cannot be read at all stops it. The error names the cause, and the operator can empty the volume. Such a state is not moved back by itself if it turns out to be needed.
+**What stays.** The data folder's own volume needs room for that copy, and a file that cannot be read at all stops it. The error names the cause, and the operator can empty the volume. [Taking it back](a-part-on-its-own-volume-could-not-come-back.md) was mended later.
 
 **Test.** `a_corrupt_part_on_a_volume_of_its_own_…`.

@@ -581,6 +581,31 @@ fn a_log_that_reads_again_gives_back_the_copies_that_the_store_has_not_fetched()
 }
 
 #[test]
+fn a_part_on_a_volume_of_its_own_comes_back_onto_that_volume() {
+    let keys: [&[u8]; 2] = [&[0x11; 9], &[0xee; 9]];
+    let (unread, bad) = ("log: the disk cannot read it", "state: a block is bad");
+    for (part, damage) in [("log", unread), ("state", unread), ("state", bad)] {
+        let folder = folder_after_a_split(keys);
+        let path = folder.path();
+        apply_the_log(path);
+        let _volume = move_to_a_volume(path, part);
+        let before = open(path).unwrap().log.groups().unwrap();
+        fs::write(path.join("DAMAGED"), damage).unwrap();
+        let start = || Disk::open_or_reset(&lock(path), 64 << 20).unwrap();
+        assert!(asks_for_a_start(start()));
+        for _ in 0..2 {
+            let disk = start();
+            assert!(path.join(part).is_symlink(), "{part}, {damage}");
+            assert!(path.join(part).with_extension("VOLUME").exists());
+            let now = disk.log.groups().unwrap();
+            assert_eq!(before.iter().filter(|it| it.group <= 2 && now.contains(it)).count(), 2);
+            assert_eq!(keys.map(|key| disk.engine.get(Table::Data, key).unwrap().unwrap()), ["value"; 2]);
+            assert!(!asks_for_a_start(disk));
+        }
+    }
+}
+
+#[test]
 fn a_store_that_has_become_an_only_copy_as_its_old_log_read_again_starts_and_takes_that_back_later() {
     let keys: [&[u8]; 2] = [&[0x11; 9], &[0xee; 9]];
     let folder = folder_after_a_split(keys);

@@ -187,7 +187,7 @@ impl DataFolder {
         Ok(())
     }
 
-    /// The two states change places. Says whether they did.
+    /// The two states change places, by copying if there are two volumes. Says whether they did.
     pub(super) fn move_back_if_wanted(&self) -> io::Result<bool> {
         let Some(old) = self.given_up()?.into_iter().find(|it| it.with_file_name(NEEDED).exists()) else {
             return Ok(false);
@@ -197,8 +197,16 @@ impl DataFolder {
         if self.has(DAMAGE_NOTE)? {
             fs::remove_file(self.path.join(DAMAGE_NOTE))?;
         }
-        let (here, flags) = (rustix::fs::CWD, rustix::fs::RenameFlags::EXCHANGE);
-        rustix::fs::renameat_with(here, &old, here, self.state_path(), flags)?;
+        let state = self.state_path();
+        if volumes::is_apart(&state) {
+            // After a crash the next start sets aside what is there, and `old` is wanted again.
+            let unused = TempDir::with_prefix_in("unused-", old.with_file_name(""))?.keep();
+            volumes::move_out(&state, &unused.join(STATE))?;
+            volumes::copy_in(&old, &state, "CURRENT")?;
+        } else {
+            let (here, flags) = (rustix::fs::CWD, rustix::fs::RenameFlags::EXCHANGE);
+            rustix::fs::renameat_with(here, &old, here, state, flags)?;
+        }
         self.keep_given_up()?;
         self.handle.sync_all().map(|()| true)
     }

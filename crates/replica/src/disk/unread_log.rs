@@ -12,7 +12,7 @@ use tidewell_model::ShardId;
 use super::folder::{Damage, LOG, STATE};
 use super::log::FAILED_READ;
 use super::rocks::Rocks;
-use super::{DataFolder, DiskLog, OpenError, page_cache, unread_copies};
+use super::{DataFolder, DiskLog, OpenError, page_cache, unread_copies, volumes};
 use crate::group_log::LogState;
 use crate::layout::decode_stored;
 use crate::marker::is_bookkeeping;
@@ -106,11 +106,15 @@ pub(super) fn move_back_if_wanted(folder: &Arc<DataFolder>, memory_bytes: usize)
     // It fails for another node's folder.
     folder.raise_format()?;
     let marked = folder.asides_with(UNREAD)?;
+    let parts_in =
+        |aside: &Path| Vec::from_iter([STATE, LOG].into_iter().filter(|part| aside.join(part).exists()));
     if let Some(aside) = marked.first()
         && !is_overtaken(aside)
+        // A part on a volume of its own cannot be renamed, so it takes the copies one by one.
+        && !parts_in(aside).iter().any(|part| volumes::is_apart(&folder.path().join(part)))
         && (!folder.log_path().exists() || is_blank(&DiskLog::open(folder)?))
     {
-        for part in [STATE, LOG].into_iter().filter(|part| aside.join(part).exists()) {
+        for part in parts_in(aside) {
             let here = folder.path().join(part);
             if here.exists() {
                 fs::rename(&here, unused(aside, part))?;

@@ -69,15 +69,8 @@ pub(super) fn move_file(part: &Path, name: &str, to: &Path) -> io::Result<()> {
 /// Moves its files to another volume, since the part itself cannot be moved. Nothing is deleted before all are there.
 pub(super) fn move_out(part: &Path, to: &Path) -> io::Result<()> {
     let entries = contents(part).collect::<Result<Vec<_>, _>>()?;
-    let place_of = |path: &Path| to.join(path.strip_prefix(part).expect("it was found there"));
     fs::create_dir(to)?;
-    for entry in &entries {
-        match entry.file_type().is_dir() {
-            true => fs::create_dir(place_of(entry.path()))?,
-            false => drop(fs::copy(entry.path(), place_of(entry.path()))?),
-        }
-    }
-    rustix::fs::syncfs(File::open(to)?)?;
+    copy(&entries, part, to)?;
     if note_of(part).exists() {
         fs::remove_file(note_of(part))?;
         part.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())?;
@@ -90,4 +83,22 @@ pub(super) fn move_out(part: &Path, to: &Path) -> io::Result<()> {
         }?;
     }
     File::open(part)?.sync_all()
+}
+
+/// Fills a part that has been moved out. It does not open without the file `last`, which therefore comes once the rest is synced.
+pub(super) fn copy_in(from: &Path, part: &Path, last: &str) -> io::Result<()> {
+    let entries = contents(from).collect::<Result<Vec<_>, _>>()?;
+    let (last, rest): (Vec<_>, _) = entries.into_iter().partition(|it| it.path() == from.join(last));
+    copy(&rest, from, part).and_then(|()| copy(&last, from, part))
+}
+
+fn copy(entries: &[walkdir::DirEntry], from: &Path, to: &Path) -> io::Result<()> {
+    for entry in entries {
+        let place = to.join(entry.path().strip_prefix(from).expect("it was found there"));
+        match entry.file_type().is_dir() {
+            true => fs::create_dir(place)?,
+            false => drop(fs::copy(entry.path(), place)?),
+        }
+    }
+    Ok(rustix::fs::syncfs(File::open(to)?)?)
 }
