@@ -12,4 +12,4 @@
 
 **Left.** If an unconfined program follows the values, writes still wait for them: its trigger is promised exact changes.
 
-**Tests.** `values_that_only_confined_programs_follow_…` and `known_issue_a_confined_value_that_the_owner_follows_…`. The scheduler's checker now lets such a value be stuck at any time. It judges what triggers are told as before.
+**Tests.** `values_that_only_confined_programs_follow_…` and `known_issue_a_confined_value_that_the_owner_follows_…`. The scheduler's checker lets such a value be stuck only once its holder's waves have said for 100 ms that followed values are behind. With 50 ms in the executor, five tests then fail. It judges what triggers are told as before.

@@ -27,6 +27,8 @@ use crate::world::CLIENT;
 const LONG_OUTAGE: Millis = 12_000;
 /// How long writes must have waited for followed values before the stop of a confined program goes on without them.
 const LONG_WAIT: Millis = 8_000;
+/// How long followed values must have been behind before those that only confined programs follow may be stuck.
+const WAIT_FOR_CONFINED: Millis = 100;
 /// From the last failure of a load to the wave that tells of it.
 const LAST_WORD: Millis = 1_000;
 
@@ -45,6 +47,10 @@ pub struct History {
     outages: Vec<(Text, Range<Millis>)>,
     /// For each wave, the prefixes whose loads had long been failing when it first came.
     long_outages: BTreeMap<(Name, Epoch, u64), Vec<Text>>,
+    /// For each wave as it left its holder, if the followed values were behind: since when the holder's waves have said so.
+    cuts: BTreeMap<(Name, Epoch, u64), Option<Millis>>,
+    /// The waves that left once that had lasted for `WAIT_FOR_CONFINED`.
+    late_cuts: BTreeSet<(Name, Epoch, u64)>,
     requests: BTreeMap<u64, (Name, Request)>,
     reads: BTreeMap<u64, (Name, Selection, Seq)>,
     spaces: BTreeMap<Name, Log>,
@@ -105,6 +111,20 @@ impl History {
 
     pub fn note_read(&mut self, call: u64, space: Name, selection: Selection, min_seq: Seq) {
         self.reads.insert(call, (space, selection, min_seq));
+    }
+
+    pub fn note_cut(&mut self, message: &Message) {
+        let Message::Call { space, request: Request::Wave(wave), .. } = message else { return };
+        let name = (space.clone(), wave.epoch, wave.number);
+        if self.cuts.contains_key(&name) {
+            return;
+        }
+        let mut earlier = self.cuts.range((space.clone(), wave.epoch, 0)..name.clone());
+        let since = earlier.next_back().and_then(|(_, since)| *since);
+        if since.is_some_and(|since| self.now >= since + WAIT_FOR_CONFINED) {
+            self.late_cuts.insert(name.clone());
+        }
+        self.cuts.insert(name, since.or(Some(self.now)).filter(|_| !wave.followed_are_current));
     }
 
     pub fn note_request(&mut self, message: &Message) {
@@ -255,6 +275,7 @@ impl History {
             stored,
             versions,
             last_change,
+            last_wave: None,
             last_handled,
             confined,
             behind_since,
@@ -304,6 +325,7 @@ struct Replay<'a> {
     stored: BTreeMap<DocId, DerivedValue>,
     versions: BTreeMap<DocId, Seq>,
     last_change: Seq,
+    last_wave: Option<(Epoch, u64)>,
     last_handled: BTreeMap<Name, Seq>,
     confined: BTreeSet<Name>,
     /// The time of the import or new code that no wave has brought the followed values up to.
@@ -420,13 +442,14 @@ impl Replay<'_> {
                     self.history.loads_may_fail
                         || self.history.impatient_waves.contains(&(wave.epoch, wave.number))
                         || self.is_held_up(&id, wave)
-                        || self.has_only_confined_followers(&id),
+                        || self.has_only_confined_followers(&id) && self.has_waited_for_confined(wave),
                     "{place}: {id} is stuck"
                 ),
                 DerivedUpdate::Remove { id } => drop(self.stored.remove(&id)),
                 DerivedUpdate::Set { .. } | DerivedUpdate::Mark { .. } | DerivedUpdate::Row { .. } => {}
             }
         }
+        self.last_wave = Some((wave.epoch, wave.number));
         self.behind_since.take_if(|_| wave.followed_are_current && wave.seen >= self.last_change);
         if wave.stale_count == 0 && wave.seen >= self.last_change && self.state.is_small() {
             assert_eq!(self.stored, self.state.all_derived(), "{place}: stored derived values");
@@ -438,6 +461,13 @@ impl Replay<'_> {
         self.history.has_size_limit
             && id.program().is_some_and(|program| self.confined.iter().any(|it| it.as_str() == program))
             && matches!(value, Some(Err(error)) if error.message.ends_with(NO_ROOM_TO_GROW))
+    }
+
+    /// It also says what the refused waves before it have said.
+    fn has_waited_for_confined(&self, wave: &Wave) -> bool {
+        let name = |number| (self.state.space.clone(), wave.epoch, number);
+        let first = self.last_wave.filter(|it| it.0 == wave.epoch).map_or(0, |it| it.1 + 1);
+        self.history.late_cuts.range(name(first)..=name(wave.number)).next().is_some()
     }
 
     fn has_only_confined_followers(&self, id: &DocId) -> bool {

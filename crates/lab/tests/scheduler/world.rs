@@ -452,6 +452,7 @@ impl World {
 
     fn send(&mut self, from: NodeId, to: NodeId, mut message: Message, delay: Millis) {
         self.history.note_answer(to, &message);
+        self.history.note_cut(&message);
         if let (CLIENT, Message::Reply { id, result }) = (to, &message) {
             self.answers.insert(id.number, result.clone());
             return;
