@@ -23,7 +23,7 @@ Nothing in such a request tells a late copy from a new one. Only its connection 
 
 Removing, recovering, resuming and giving up stores look at the connection too, but nothing compares afterwards, so for them the window is only narrowed.
 
-**What stays.** A proxy that holds a keyless request and keeps its own connection open makes it look new, and no server can tell. The same goes for a key without a date that is over 1,000 changes old. A command with one keyed write that is killed leaves that write open, as the manual says of any: it may take effect once, later.
+**What stays.** A proxy that holds a keyless request and keeps its own connection open makes it look new, and [no server can tell](bugs/a-proxy-can-hold-back-a-keyless-change.md). The same goes for a key without a date that is over 1,000 changes old. A command with one keyed write that is killed leaves that write open, as the manual says of any: it may take effect once, later.
 
 ## The test
 

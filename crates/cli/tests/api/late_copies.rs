@@ -211,6 +211,26 @@ fn a_change_without_a_key_does_nothing_once_its_client_has_left() {
     assert_eq!(home.get("/v1/feeds").is(200)["feeds"][0]["name"], "kept");
 }
 
+/// The proxy delivers it on a connection of its own, once its client has given up, sent it again, and made a later change.
+#[test]
+#[should_panic(expected = "known issue: the late change has undone a later one")]
+fn known_issue_a_keyless_change_that_a_proxy_holds_back_acts_late() {
+    let home = new_space();
+    let token = &home.cluster.token;
+    let feeds_after_a_late_copy = |headers: &str| {
+        let removal = format!(
+            "DELETE /v1/feeds/kept HTTP/1.1\r\nhost: a\r\nconnection: close\r\n{headers}authorization: Bearer {token}\r\n\r\n"
+        );
+        home.send("PUT /v1/feeds/kept", "{}").is(200);
+        assert!(answer_of(connect(&home, removal.as_bytes())).starts_with(b"HTTP/1.1 200"));
+        home.send("PUT /v1/feeds/kept", "{}").is(200);
+        answer_of(connect(&home, removal.as_bytes()));
+        home.get("/v1/feeds").is(200)["feeds"].as_array().unwrap().len()
+    };
+    assert_eq!(feeds_after_a_late_copy("idempotency-key: removal\r\n"), 1);
+    assert_eq!(feeds_after_a_late_copy(""), 1, "known issue: the late change has undone a later one");
+}
+
 #[test]
 fn a_key_of_a_change_of_the_settings_serves_no_other_and_its_repeat_needs_no_release() {
     let home = new_space();
