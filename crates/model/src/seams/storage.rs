@@ -49,6 +49,11 @@ impl Period {
         u32::from(self) >= Self::FIRST_OF_CHANGE_LOGS
     }
 
+    /// Of a period's two tables, the first has its idempotency keys, and the second its outcomes.
+    pub fn holds_keys(self) -> bool {
+        u32::from(self).is_multiple_of(2) && !self.is_of_a_change_log()
+    }
+
     pub fn end(self) -> Millis {
         Millis::from(u32::from(self)) * 1000
     }

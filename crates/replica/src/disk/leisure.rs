@@ -2,10 +2,10 @@
 //!
 //! Both come in bursts, on all copies of a shard at once. At full speed a burst takes cores from requests, and
 //! fills the disk's queue ahead of the log's syncs, although nothing needs its result for seconds. So they work in
-//! short stints with rests between. Together they take a little more CPU time than they have needed on average:
-//! write-back what gets it done in time, and compaction the rest.
+//! short stints with rests between. Together they take what the [`Pace`] gives them: write-back what gets it done in time,
+//! and compaction the rest.
 //!
-//! Within a stint they offer their core to any thread that waits for it, unless they are behind. That does what `SCHED_IDLE`
+//! Within a stint they offer their core to any thread that waits for it, unless they are behind or short of their share. That does what `SCHED_IDLE`
 //! would, which a thread cannot leave again without privileges, and under which it could starve with a lock in hand.
 //! See `journal/even-background-work.md`.
 
@@ -16,24 +16,16 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
+use super::pace::{MARGIN, Pace, ROW_BYTES};
+
 const STINT: Duration = Duration::from_millis(1);
-const LONGEST_REST: Duration = Duration::from_millis(50);
-/// The clock is read, and the core offered, once for this much work, in which a row counts for `ROW_BYTES` beside its value.
-const BYTES_PER_LOOK: usize = 32 << 10;
-const ROW_BYTES: usize = 256;
-const LEAST_CORES: f64 = 0.2;
+/// The clock is read, and the core offered, once for this much work.
+const WORK_PER_LOOK: u64 = 32 << 10;
 const LEAST_CORES_TO_WRITE_BACK: f64 = 0.17;
 /// The share of its time below which write-back keeps its core.
 const LEAST_TIME_TO_YIELD: f64 = 0.25;
 /// So does any work that has had less than this, as beside a neighbour that never rests.
 const LEAST_CORES_TO_YIELD: f64 = 0.1;
-/// Work is planned as if it cost this many times what it did.
-const MARGIN: f64 = 1.15;
-/// What a byte costs is a mean over several compactions of the first level. The rate of bytes follows the load.
-const FILES_IN_COST: f64 = 48.0;
-const FILES_IN_RATE: f64 = 2.0;
-/// In seconds and bytes. The first files see no compaction, and so seem cheap.
-const FIRST_GUESS_OF_COST: Ratio = Ratio(30.0, 5e9);
 
 #[derive(Clone, Default)]
 pub struct Leisure(Arc<Shared>);
@@ -51,58 +43,13 @@ struct Shared {
 }
 
 struct Plan {
-    cores: f64,
-    /// When all stints so far will have been made up for.
-    rested_at: Instant,
-    last_file_at: Instant,
-    spent_since: Duration,
-    cost_of_a_byte: Ratio,
-    bytes_a_second: Ratio,
+    pace: Pace,
     cost_of_a_file: Duration,
-}
-
-/// Of two sums, in which older terms fade.
-#[derive(Default)]
-struct Ratio(f64, f64);
-
-impl Ratio {
-    fn add(&mut self, above: f64, below: f64, terms: f64) -> f64 {
-        let kept = 1.0 - 1.0 / terms;
-        *self = Self(self.0 * kept + above, self.1 * kept + below);
-        self.0 / self.1
-    }
 }
 
 impl Default for Plan {
     fn default() -> Self {
-        Self {
-            cores: f64::INFINITY,
-            rested_at: Instant::now(),
-            last_file_at: Instant::now(),
-            spent_since: Duration::ZERO,
-            cost_of_a_byte: FIRST_GUESS_OF_COST,
-            bytes_a_second: Ratio::default(),
-            cost_of_a_file: Duration::ZERO,
-        }
-    }
-}
-
-impl Plan {
-    fn on_file(&mut self, now: Instant, bytes: f64, lag: f64) {
-        let gap = now - std::mem::replace(&mut self.last_file_at, now);
-        let spent = std::mem::take(&mut self.spent_since);
-        let needed = self.cost_of_a_byte.add(spent.as_secs_f64(), bytes, FILES_IN_COST)
-            * self.bytes_a_second.add(bytes, gap.as_secs_f64(), FILES_IN_RATE);
-        self.cores = (MARGIN * needed).max(LEAST_CORES) / (1.0 - lag);
-    }
-
-    /// Returns how long compaction must now rest.
-    fn charge(&mut self, now: Instant, cost: Duration) -> Duration {
-        self.spent_since += cost;
-        // Time that was lost in waiting for a core is made up for, but only a little of it.
-        let from = self.rested_at.max(now - cost - 4 * STINT);
-        self.rested_at = (from + cost.div_f64(self.cores)).min(now + LONGEST_REST);
-        self.rested_at - now
+        Self { pace: Pace::new(Instant::now()), cost_of_a_file: Duration::ZERO }
     }
 }
 
@@ -136,9 +83,24 @@ impl Leisure {
         f64::from_bits(self.0.time_left.load(Relaxed))
     }
 
-    /// Compaction hurries as its `lag` rises from 0, and from 1 on it does not rest.
-    pub fn end_write_back(&self, stints: Stints, lag: f64) {
-        self.0.plan.lock().on_file(Instant::now(), stints.bytes as f64, lag);
+    /// `lateness` is compaction's, in batches.
+    pub fn end_write_back(&self, stints: Stints, lateness: f64) {
+        let cost = stints.cpu_time - stints.start.1;
+        self.0.plan.lock().pace.on_file(Instant::now(), stints.work, cost, lateness);
+    }
+
+    pub fn end_job(&self, work: u64) {
+        self.0.plan.lock().pace.on_job(work);
+    }
+
+    /// See [`Pace::expect_merges`].
+    pub fn expect_merges(&self, merging_work: f64, batch_work: u64) {
+        self.0.plan.lock().pace.expect_merges(merging_work, batch_work);
+    }
+
+    /// Compaction has had nothing to do.
+    pub fn resume(&self) {
+        self.0.plan.lock().pace.resume(Instant::now());
     }
 
     pub fn start_write_back(&self) -> Stints {
@@ -148,7 +110,16 @@ impl Leisure {
 
     fn start(&self, write_back: Option<WriteBack>) -> Stints {
         let (leisure, start @ (began_at, cpu_time)) = (self.clone(), (Instant::now(), cpu_time()));
-        Stints { leisure, write_back, start, began_at, cpu_time, bytes: 0, looked_at_bytes: 0 }
+        Stints {
+            leisure,
+            write_back,
+            start,
+            began_at,
+            cpu_time,
+            work: 0,
+            looked_at_work: 0,
+            is_short_of_share: false,
+        }
     }
 }
 
@@ -178,18 +149,20 @@ pub struct Stints {
     start: (Instant, Duration),
     began_at: Instant,
     cpu_time: Duration,
-    bytes: usize,
-    looked_at_bytes: usize,
+    work: u64,
+    looked_at_work: u64,
+    /// As of the last stint.
+    is_short_of_share: bool,
 }
 
 impl Stints {
     /// Follows each row or block, and may sleep.
     pub fn count(&mut self, bytes: usize) {
-        self.bytes += ROW_BYTES + bytes;
-        if self.bytes < self.looked_at_bytes + BYTES_PER_LOOK {
+        self.work += ROW_BYTES + bytes as u64;
+        if self.work < self.looked_at_work + WORK_PER_LOOK {
             return;
         }
-        self.looked_at_bytes = self.bytes;
+        self.looked_at_work = self.work;
         if self.began_at.elapsed() >= STINT {
             std::thread::sleep(self.end_stint(Instant::now()));
             self.began_at = Instant::now();
@@ -208,15 +181,18 @@ impl Stints {
 
     fn is_starving(&self) -> bool {
         let (started_at, cpu_time_then) = self.start;
-        (self.cpu_time - cpu_time_then + STINT).div_f64(LEAST_CORES_TO_YIELD) < self.began_at - started_at
+        self.is_short_of_share
+            || (self.cpu_time - cpu_time_then + STINT).div_f64(LEAST_CORES_TO_YIELD)
+                < self.began_at - started_at
     }
 
     fn end_stint(&mut self, now: Instant) -> Duration {
         let before = std::mem::replace(&mut self.cpu_time, cpu_time());
         let (cost, mut plan) = (self.cpu_time.saturating_sub(before), self.leisure.0.plan.lock());
-        let rest = plan.charge(now, cost);
+        let rest = plan.pace.charge(now, cost, self.write_back.is_none());
         self.leisure.0.stints.fetch_add(1, Relaxed);
         let Some(work) = &mut self.write_back else {
+            self.is_short_of_share = plan.pace.is_starving(now);
             return if self.has_time() && !self.leisure.0.is_awaited.load(Relaxed) {
                 rest
             } else {
@@ -238,71 +214,31 @@ fn cpu_time() -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::disk::tuning::{BATCH_FILES, compaction_lag};
+    use crate::disk::pace::LONGEST_REST;
 
     const FILE_EVERY: Duration = Duration::from_secs(2);
-    const FILE_BYTES: f64 = 2e8;
 
-    fn lag_at(files: u64) -> f64 {
-        compaction_lag(files as f64 / BATCH_FILES as f64)
-    }
-
-    /// The cores that compaction takes while each of 400 files gathers, if it needs `cores` on average. Also the
-    /// most files that the first level holds.
-    fn compact(cores: f64) -> (Vec<f64>, u64) {
-        let (mut plan, mut now) = (Plan::default(), Instant::now() + FILE_EVERY);
-        let (mut files, mut most_files, mut in_work, mut work_left) = (0, 0, 0, Duration::ZERO);
-        let taken = Vec::from_iter((0..400).map(|_| {
-            files += 1;
-            most_files = files.max(most_files);
-            plan.on_file(now, FILE_BYTES, lag_at(files));
-            let next_file_at = now + FILE_EVERY;
-            while now < next_file_at && files >= BATCH_FILES as u64 {
-                if in_work == 0 {
-                    (in_work, work_left) = (files, FILE_EVERY.mul_f64(cores * BATCH_FILES as f64));
-                }
-                now += plan.charge(now, STINT);
-                work_left = work_left.saturating_sub(STINT);
-                files -= if work_left.is_zero() { std::mem::take(&mut in_work) } else { 0 };
-            }
-            now = next_file_at;
-            plan.spent_since.div_duration_f64(FILE_EVERY)
-        }));
-        (taken, most_files)
-    }
-
-    #[test]
-    fn compaction_keeps_up_without_bursts_whatever_it_needs() {
-        for needed in [0.3, 0.7, 2.0] {
-            let (taken, most_files) = compact(needed);
-            assert!(lag_at(most_files - 1) < 1.0, "{most_files} files for {needed} cores");
-            let most = taken[200..].iter().copied().fold(0.0, f64::max);
-            assert!(most < 1.5 * needed, "{most} cores for {needed}");
-        }
-    }
-
-    #[test]
-    fn compaction_rests_for_the_stints_of_other_threads_too_until_it_is_urgent() {
-        let (mut plan, now) = (Plan::default(), Instant::now() + FILE_EVERY);
-        plan.on_file(now, 1.0, 0.0);
-        let rests = [(); 30].map(|()| plan.charge(now, STINT));
-        assert_eq!((rests[6] - rests[5], rests[29]), (STINT.div_f64(LEAST_CORES), LONGEST_REST));
-        plan.on_file(now, 1.0, 1.0);
-        assert_eq!(plan.charge(now + LONGEST_REST, 100 * STINT), Duration::ZERO);
+    /// Its compaction has a long rest ahead.
+    fn overdrawn() -> Leisure {
+        let (leisure, later) = (Leisure::default(), Instant::now() + 1_000 * FILE_EVERY);
+        let mut pace = Pace::new(Instant::now());
+        pace.on_file(later, 1, Duration::ZERO, 0.0);
+        pace.resume(later);
+        leisure.0.plan.lock().pace = pace;
+        leisure
     }
 
     #[test]
     fn a_stint_that_is_over_is_followed_by_a_rest() {
-        let leisure = Leisure::default();
+        let leisure = overdrawn();
         leisure.set_time_left(1.0);
-        leisure.0.plan.lock().cores = 1e-3;
         for (mut stints, rest) in
             [(leisure.start(None), LONGEST_REST), (leisure.start_write_back(), 5 * STINT)]
         {
             let began_at = stints.began_at;
             while cpu_time() < stints.cpu_time + 2 * STINT {}
             let before = Instant::now();
-            stints.count(BYTES_PER_LOOK);
+            stints.count(WORK_PER_LOOK as usize);
             // For a write-back, a wait for a core was a rest too.
             let paid_at =
                 stints.write_back.as_ref().map(|_| began_at + (2 * STINT).div_f64(LEAST_CORES_TO_WRITE_BACK));
@@ -312,8 +248,7 @@ mod tests {
 
     #[test]
     fn work_that_is_behind_neither_gives_way_nor_rests() {
-        let leisure = Leisure::default();
-        leisure.0.plan.lock().cores = 1e-3;
+        let leisure = overdrawn();
         let (mut compaction, write_back) = (leisure.start(None), leisure.start_write_back());
         leisure.set_time_left(1.0);
         assert!(compaction.has_time() && write_back.has_time());

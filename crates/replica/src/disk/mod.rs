@@ -20,6 +20,7 @@ mod leisure;
 mod log;
 mod only_copy;
 mod outline;
+mod pace;
 mod page_cache;
 mod panics;
 mod purge;

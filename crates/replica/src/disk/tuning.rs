@@ -1,7 +1,6 @@
 //! RocksDB's options.
 
 use std::ffi::CStr;
-use std::ops::Range;
 
 use librocksdb_sys as ffi;
 use rocksdb::DBCompressionType::{Lz4, None as Uncompressed};
@@ -41,19 +40,16 @@ pub fn buffers_fitting(free_bytes: u64) -> usize {
 
 /// New files are merged in batches of this many, or fewer on a tight disk. The first level's fill is counted in batches.
 pub const BATCH_FILES: usize = 16;
-/// At an even pace, the level nearly fills again meanwhile. Between these fills, compaction's rests shrink to nothing.
-const HURRIED_FILLS: Range<f64> = 1.75..2.25;
+/// At an even pace, the level fills by up to this much while a batch is merged.
+pub const FILL_DURING_A_BATCH: f64 = 0.5;
+/// From here on, compaction takes more threads, and puts large merges off.
+pub const HURRIED_FILL: f64 = 1.75;
 /// From here on, writes are slowed.
 pub const BACKLOG_FILL: f64 = 2.0;
 /// A read may search every file of the first level, so here leaders take no new work.
 pub const CROWDED_FILL: f64 = 3.0;
 /// Other nodes' leaders go on meanwhile. Only here does the engine, and with it the whole store, wait.
 pub const MOST_FILL: f64 = 3.75;
-
-/// From 0, where compaction need not hurry, to 1, where it may not rest.
-pub fn compaction_lag(fill: f64) -> f64 {
-    ((fill - HURRIED_FILLS.start) / (HURRIED_FILLS.end - HURRIED_FILLS.start)).clamp(0.0, 1.0)
-}
 
 /// How large compactions are. A compaction needs its size in free disk, so they shrink as the disk fills.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

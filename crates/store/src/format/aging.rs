@@ -26,9 +26,7 @@ pub fn tables_of(period: Period) -> [Period; TABLES_PER_PERIOD as usize] {
 
 /// The period whose keys this table holds, if it holds keys.
 pub fn period_of_keys(table: Table) -> Option<Period> {
-    table
-        .period()
-        .filter(|&period| u32::from(period) % TABLES_PER_PERIOD == 0 && !period.is_of_a_change_log())
+    table.period().filter(|period| period.holds_keys())
 }
 
 pub struct Aging<Key, Row, Owner> {

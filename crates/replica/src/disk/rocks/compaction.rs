@@ -15,18 +15,18 @@ use super::Rocks;
 use super::cutter::cutting;
 use super::emptied::Shrinkage;
 use super::file_calls::{compact_files, without_compactions};
-use super::files::{Stack, bytes_of};
+use super::files::{Stack, bytes_of, work_of};
 use super::plan::{Job, Planner};
 use super::sweep::Sweeps;
 use crate::disk::full::is_lack_of_room;
-use crate::disk::tuning::compaction_lag;
+use crate::disk::tuning::FILL_DURING_A_BATCH;
 
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 const WARN_EVERY: Duration = Duration::from_secs(60);
 /// The merges that only free disk hold up a batch for no more than this many times its size.
 const SHRINKING_PER_BATCH: u64 = 16;
 /// The copies of a shard take the same writes, so without chance they would all merge at the same moments.
-const DUE_FILLS: Range<f64> = 0.75..1.0;
+const DUE_FILLS: Range<f64> = 0.85..1.0;
 /// Beside the first thread, and on at most half of the cores.
 const MOST_HELPERS: usize = 3;
 /// How many merges the estimate of outdated rows is a mean of.
@@ -40,6 +40,7 @@ pub(super) struct Compaction {
     turn: RwLock<()>,
     /// There is a [`Compactor`], and it has not just failed. Otherwise nobody may wait for it.
     is_working: AtomicBool,
+    is_merging_a_batch: AtomicBool,
     outlook: Mutex<Outlook>,
     /// Of a job that found no room.
     warned_at: Mutex<Option<Instant>>,
@@ -55,19 +56,24 @@ struct Outlook {
     outdating: f64,
     /// A merge has told since the last batch.
     is_outdating_known: bool,
+    /// Of the last batch, until it has settled.
+    batch_work: Option<u64>,
+    /// Of the merges that have freed disk since the last batch settled.
+    freeing_work: u64,
 }
 
-impl Outlook {
-    fn after_a_batch(outdating: f64) -> Self {
-        Self { due_fill: rand::random_range(DUE_FILLS), outdating, is_outdating_known: false }
+impl Default for Outlook {
+    fn default() -> Self {
+        let due_fill = rand::random_range(DUE_FILLS);
+        Self { due_fill, outdating: 1.0, is_outdating_known: false, batch_work: None, freeing_work: 0 }
     }
 }
 
 impl Default for Compaction {
     fn default() -> Self {
-        let ((wake, woken), outlook) = (crossbeam_channel::bounded(1), Outlook::after_a_batch(1.0).into());
-        let (planning, sweeps, turn, warned_at) = Default::default();
-        Self { planning, sweeps, turn, warned_at, is_working: false.into(), outlook, wake, woken }
+        let (wake, woken) = crossbeam_channel::bounded(1);
+        let (planning, sweeps, turn, warned_at, is_working, is_merging_a_batch, outlook) = Default::default();
+        Self { planning, sweeps, turn, warned_at, is_working, is_merging_a_batch, outlook, wake, woken }
     }
 }
 
@@ -137,6 +143,7 @@ fn work(rocks: &Rocks, shrinkages: &Receiver<Shrinkage>) {
             rocks.compaction.wake();
         }
         rocks.measure_headroom();
+        let is_idle = rocks.compaction.woken.is_empty();
         let next = match has_succeeded || is_sweeping {
             true => select! {
                 recv(shrinkages) -> shrinkage => shrinkage.map(Some).ok(),
@@ -148,8 +155,15 @@ fn work(rocks: &Rocks, shrinkages: &Receiver<Shrinkage>) {
             },
         };
         let Some(shrinkage) = next else { return };
+        if is_idle {
+            rocks.leisure.resume();
+        }
         shrinkage.into_iter().for_each(|shrinkage| rocks.note_shrinkage(shrinkage));
     }
+}
+
+pub(super) fn lateness(fill: f64, is_merging_a_batch: bool) -> f64 {
+    (fill - 1.0 - if is_merging_a_batch { FILL_DURING_A_BATCH } else { 0.0 }).max(0.0)
 }
 
 impl Rocks {
@@ -158,8 +172,8 @@ impl Rocks {
         let _planning = self.compaction.planning.lock();
         let tidied = [self.settle(), self.run_all(|it| it.dropping(self.oldest_read())), self.shrink()];
         if self.is_batch_due() {
-            let outdating = self.outlook().outdating;
-            *self.compaction.outlook.lock() = Outlook::after_a_batch(outdating);
+            let Outlook { outdating, freeing_work, .. } = self.outlook();
+            *self.compaction.outlook.lock() = Outlook { outdating, freeing_work, ..Outlook::default() };
             self.merge_batch()?;
         }
         tidied.into_iter().collect()
@@ -175,25 +189,42 @@ impl Rocks {
         fill >= self.outlook().due_fill || fill > 0.0 && self.is_short_of_room()
     }
 
+    /// By how many batches the first level is fuller than an even pace would leave it.
+    pub(super) fn lateness(&self) -> f64 {
+        lateness(self.awaited_fill(), self.compaction.is_merging_a_batch.load(Relaxed))
+    }
+
     fn merge_batch(&self) -> Result<(), String> {
         let Some(job) = self.plan(|it| it.batch()) else { return Ok(()) };
+        self.compaction.outlook.lock().batch_work = Some(job.work);
+        self.compaction.is_merging_a_batch.store(true, Relaxed);
         let result = self.run_one(&job, self.helpers());
         self.measure_headroom();
+        self.compaction.is_merging_a_batch.store(false, Relaxed);
         result
     }
 
     fn settle(&self) -> Result<(), String> {
-        self.run_all(|it| it.settling(compaction_lag(it.fill()) > 0.0))
+        self.run_all(|planner| {
+            let (jobs, merging_work) = planner.settling();
+            let outlook = &mut *self.compaction.outlook.lock();
+            if let Some(batch_work) = outlook.batch_work.take() {
+                let owed = merging_work + std::mem::take(&mut outlook.freeing_work) as f64;
+                self.leisure.expect_merges(owed, batch_work);
+            }
+            jobs
+        })
     }
 
-    /// Merges the stacks that waste disk, and then those that waste reads.
+    /// Merges the stacks that waste disk, and then those that waste reads, which hold up no batch.
     fn shrink(&self) -> Result<(), String> {
         let mut spent = 0;
         while spent <= SHRINKING_PER_BATCH * bytes_of(&self.files().new) || !self.is_batch_due() {
-            let Outlook { outdating, is_outdating_known, .. } = self.outlook();
+            let (Outlook { outdating, is_outdating_known, .. }, is_due) =
+                (self.outlook(), self.is_batch_due());
             let step = self.plan(|planner| {
                 let bloated = planner.bloated(if is_outdating_known { outdating } else { 1.0 });
-                let stack = bloated.or_else(|| planner.ended())?;
+                let stack = bloated.or_else(|| planner.ended().filter(|_| !is_due))?;
                 let tells = bloated.is_some() && planner.splitting(stack).is_none();
                 Some((planner.whole(stack), stack.clone(), tells))
             });
@@ -215,6 +246,7 @@ impl Rocks {
         let outlook = &mut *self.compaction.outlook.lock();
         outlook.outdating += (share.min(1.0) - outlook.outdating) / MERGES_IN_ESTIMATE;
         outlook.is_outdating_known = true;
+        outlook.freeing_work += work_of(&old.files);
     }
 
     /// Merges all that has been written to these keys into the last level, which leaves out what was replaced or deleted.
@@ -260,8 +292,8 @@ impl Rocks {
 
     /// How many more threads may work now. Their jobs together are no larger than a batch, for which there is room.
     fn helpers(&self) -> usize {
-        let (fill, limits) = self.plan(|it| (it.fill(), it.limits));
-        if compaction_lag(fill) == 0.0 {
+        let (is_hurried, limits) = self.plan(|it| (it.is_hurried(), it.limits));
+        if !is_hurried {
             return 0;
         }
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
@@ -296,6 +328,7 @@ impl Rocks {
         let borders = if job.is_move { Vec::new() } else { self.borders() };
         let cuts = [&job.cuts[..], &borders, &self.expected.cuts()].concat();
         let result = cutting(cuts, &self.leisure, || compact_files(&self.db, job, helpers as u32));
+        self.leisure.end_job(job.work);
         match result {
             // Its files have been merged or dropped since it was planned.
             Err(error) if error.contains("does not exist") && !self.has_all(&job.files) => Ok(()),

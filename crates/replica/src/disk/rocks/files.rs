@@ -7,6 +7,7 @@ use librocksdb_sys as ffi;
 use rocksdb::{AsRawPtr, DB};
 
 use super::keys::section_of;
+use crate::disk::pace::ROW_BYTES;
 use crate::disk::tuning::LAST_LEVEL;
 
 #[derive(Clone, Debug)]
@@ -45,6 +46,11 @@ pub struct Files {
 
 pub fn bytes_of<'a>(files: impl IntoIterator<Item = &'a File>) -> u64 {
     files.into_iter().map(|file| file.bytes).sum()
+}
+
+/// Of merging them.
+pub fn work_of(files: &[File]) -> u64 {
+    files.iter().map(|file| file.bytes + ROW_BYTES * file.rows).sum()
 }
 
 impl Files {

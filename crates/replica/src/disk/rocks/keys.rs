@@ -54,9 +54,10 @@ pub fn is_of_a_period(key: &[u8]) -> bool {
     key.first() == Some(&PERIOD_TABLE)
 }
 
-pub fn is_of_a_change_log(key: &[u8]) -> bool {
+/// Whether it lies among a period's idempotency keys.
+pub fn is_of_keys(key: &[u8]) -> bool {
     let period = key.strip_prefix(&[PERIOD_TABLE]).and_then(<[u8]>::first_chunk);
-    period.is_some_and(|name: &[u8; 4]| Period(name.map(|byte| !byte)).is_of_a_change_log())
+    period.is_some_and(|name: &[u8; 4]| Period(name.map(|byte| !byte)).holds_keys())
 }
 
 /// The start of a stored key that names its section. Each period's table is one.

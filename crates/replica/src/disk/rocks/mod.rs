@@ -10,6 +10,7 @@ mod file_writer;
 mod files;
 #[cfg(test)]
 mod filter_tests;
+mod forecast;
 mod frozen;
 mod gauge;
 mod headroom;
@@ -23,6 +24,8 @@ mod new_file;
 mod opening;
 mod periods;
 mod plan;
+#[cfg(test)]
+mod plan_tests;
 mod rewrite;
 mod run_writer;
 mod scrub;
@@ -184,7 +187,7 @@ impl Rocks {
         self.is_in_doubt.store(false, Relaxed);
         self.note_sequence();
         self.measure_headroom();
-        self.leisure.end_write_back(stints, tuning::compaction_lag(self.awaited_fill()));
+        self.leisure.end_write_back(stints, self.lateness());
         Ok(())
     }
 

@@ -34,7 +34,11 @@ pub fn write_file<'a>(
         {
             file.put(&[PERIOD_LIST], list)?;
         }
-        stints.count(if let EngineWrite::Put { value, .. } = write { value.len() } else { 0 });
+        stints.count(if let EngineWrite::Put { key, value, .. } = write {
+            key.len() + value.len()
+        } else {
+            0
+        });
         match write {
             EngineWrite::Put { table, key, value } => file.put(&row_key(table, key), value),
             EngineWrite::Delete { table, key } => file.delete(&row_key(table, key)),

@@ -1,22 +1,20 @@
 //! Which files to merge. See `journal/stacks.md`.
 //!
 //! Every new file spans all keys. A batch of them is merged into the second level, and cut into one file for each [`Stack`].
-//! Each of those then moves down onto its stack, which has room for five runs. When there is none, the newest runs are
-//! merged. So a row is rewritten a few times, no job is much larger than a batch, and sections never share a file.
+//! Each of those then moves down onto its stack, which has room for five runs. When there is none, or sooner if the
+//! [`Forecast`] says so, the newest runs are merged. So a row is rewritten a few times, no job is much larger than a batch, and sections never share a file.
 
 use itertools::Itertools;
-use xxhash_rust::xxh3::xxh3_64;
 
-use super::files::{File, Files, Stack, bytes_of};
-use super::keys::{is_of_a_change_log, is_of_a_period, section_of};
-use crate::disk::tuning::{BATCH_FILES, LAST_LEVEL, Limits};
+use super::files::{File, Files, Stack, bytes_of, work_of};
+use super::forecast::{Forecast, Shape};
+use super::keys::{is_of_a_period, is_of_keys, section_of};
+use crate::disk::tuning::{BATCH_FILES, HURRIED_FILL, LAST_LEVEL, Limits};
 
 /// Where a batch arrives. It is emptied for the next.
-const LANDING: i32 = 1;
+pub const LANDING: i32 = 1;
 /// A stack is merged whole once one in so many of its rows is a deletion.
 const ROWS_PER_DELETION: u64 = 4;
-/// In a hurry, a merge takes no more runs than it must beyond this many times the newest.
-const HURRIED_GROWTH: u64 = 16;
 /// A stack that has had no row of so many new files has ended.
 const QUIET_FILES: u64 = 3 * BATCH_FILES as u64;
 
@@ -29,6 +27,7 @@ pub struct Job {
     /// Keys that must not lie within a new file.
     pub cuts: Vec<Vec<u8>>,
     pub file_bytes: u64,
+    pub work: u64,
 }
 
 pub struct Planner<'a> {
@@ -69,24 +68,27 @@ impl Planner<'_> {
         (count > 0).then(|| Job { cuts: cuts.collect(), ..self.job(&self.files.new[..count], LANDING) })
     }
 
-    /// A step toward an empty landing level.
-    pub fn settling(&self, is_hurried: bool) -> Vec<Job> {
-        let unsettled = self.files.stacks.iter().filter(|stack| stack.files[0].level == LANDING);
-        unsettled.flat_map(|stack| self.settle(stack, is_hurried)).collect()
+    pub fn is_hurried(&self) -> bool {
+        self.fill() > HURRIED_FILL
     }
 
-    fn settle(&self, stack: &Stack, is_hurried: bool) -> Vec<Job> {
-        let runs = stack.runs().collect_vec();
-        let sum = |count: fn(&File) -> u64| stack.files.iter().map(count).sum::<u64>();
-        let is_thinned = ROWS_PER_DELETION * sum(|file| file.deletions) > sum(|file| file.rows);
-        let has_room = runs.get(1).is_none_or(|next| next[0].level > LANDING + 1);
-        if stack.spans_sections() || is_thinned {
-            return self.whole(stack);
-        }
-        let count = if has_room { 1 } else { runs_to_merge(&runs, is_hurried) };
-        let level = runs.get(count).map_or(LAST_LEVEL, |next| next[0].level - 1);
-        let job = Job { is_move: has_room, ..self.job(&runs[..count].concat(), level) };
-        self.splitting(stack).filter(|_| !has_room).unwrap_or_else(|| vec![job])
+    /// A step toward an empty landing level, and the work that merges need for each batch from now on.
+    pub fn settling(&self) -> (Vec<Job>, f64) {
+        let unsettled = self.files.stacks.iter().filter(|stack| stack.files[0].level == LANDING);
+        let (spoilt, stacks): (Vec<_>, Vec<_>) =
+            unsettled.partition(|it| it.spans_sections() || is_thinned(it));
+        let shape =
+            |stack: &&Stack| Shape(stack.runs().map(|run| (run[0].level, work_of(run) as f64)).collect());
+        let shapes = stacks.iter().map(shape).collect_vec();
+        let Forecast { counts, work_per_batch } = Forecast::of(&shapes, self.is_hurried());
+        let settled = itertools::izip!(stacks, shapes, counts).flat_map(|(stack, shape, count)| {
+            let job = self.job(&stack.runs().take(count).collect_vec().concat(), shape.level_for(count));
+            match count {
+                1 => vec![Job { is_move: true, work: 0, ..job }],
+                _ => self.splitting(stack).unwrap_or_else(|| vec![job]),
+            }
+        });
+        (spoilt.into_iter().flat_map(|it| self.whole(it)).chain(settled).collect(), work_per_batch)
     }
 
     /// The merges that drop deleted ranges, once no snapshot from before `oldest_read` needs their rows.
@@ -108,15 +110,11 @@ impl Planner<'_> {
         best.filter(|_| outdating * newer as f64 > self.limits.outdated_bytes(bytes) as f64)
     }
 
-    /// A stack of a period that gets no more rows. A look for a new key asks each of its runs.
+    /// A stack of a period's keys that gets no more rows. A look for a new key asks each of its runs.
     pub fn ended(&self) -> Option<&Stack> {
         let now = self.files.all().map(|file| file.sequence).max()?;
         let has_ended = |stack: &&Stack| stack.files.iter().all(|file| file.sequence + QUIET_FILES < now);
-        self.files
-            .stacks
-            .iter()
-            .filter(|it| is_of_a_period(&it.first) && !is_of_a_change_log(&it.first) && it.newer_bytes() > 0)
-            .find(has_ended)
+        self.files.stacks.iter().filter(|it| is_of_keys(&it.first) && it.newer_bytes() > 0).find(has_ended)
     }
 
     /// Merges a stack into the last level. One that is too large is only split.
@@ -150,7 +148,7 @@ impl Planner<'_> {
 
     fn job(&self, files: &[File], level: i32) -> Job {
         // Equal parts, so that no sliver begins a stack of its own.
-        let bytes = bytes_of(files);
+        let (bytes, work) = (bytes_of(files), work_of(files));
         let parts = (bytes / self.limits.file_bytes).max(1);
         let (files, file_bytes) = (files.iter().map(|it| it.name.clone()).collect(), bytes / parts * 9 / 8);
         Job {
@@ -159,6 +157,7 @@ impl Planner<'_> {
             is_move: false,
             cuts: Vec::new(),
             file_bytes: file_bytes.max(self.limits.file_bytes),
+            work,
         }
     }
 
@@ -176,18 +175,9 @@ impl Planner<'_> {
     }
 }
 
-/// At least two. It goes on while the next is not much larger than those so far, where "much" grows with the stack.
-/// Stacks get their rows at the same moments, so without chance they would all make their large merges together.
-fn runs_to_merge(runs: &[&[File]], is_hurried: bool) -> usize {
-    let sizes = runs.iter().map(|run| bytes_of(*run).max(1)).collect_vec();
-    let batches = sizes.iter().sum::<u64>() as f64 / sizes[0] as f64;
-    let chance = xxh3_64(runs[0][0].name.as_bytes()) as i64 as f64 / i64::MAX as f64;
-    let ratio = (batches.powf(1.0 / f64::from(LAST_LEVEL - LANDING)) / 2.0).max(1.0) * 1.5f64.powf(chance);
-    let goes_on = |&count: &usize| {
-        let (merged, next) = (sizes[..count].iter().sum::<u64>(), sizes[count]);
-        next as f64 <= ratio * merged as f64 && !(is_hurried && merged + next > HURRIED_GROWTH * sizes[0])
-    };
-    2 + (2..sizes.len()).take_while(goes_on).count()
+fn is_thinned(stack: &Stack) -> bool {
+    let sum = |count: fn(&File) -> u64| stack.files.iter().map(count).sum::<u64>();
+    ROWS_PER_DELETION * sum(|file| file.deletions) > sum(|file| file.rows)
 }
 
 #[cfg(test)]
