@@ -9,7 +9,7 @@ use tidewell_model::NodeId;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::{HashRange, Scan, Table, View};
 use tidewell_replica::disk::{Copies, DataFolder, Disk, OpenError, Rechecker, ScrubCounts, Scrubber};
-use tidewell_replica::{Engine, Entry, GroupStatus, Log, LogBatch, LogWrite, Others, Role};
+use tidewell_replica::{Engine, EngineWrite, Entry, GroupStatus, Log, LogBatch, LogWrite, Others, Role};
 
 use crate::{file_in, file_of_rows, kernel, open, write_rows};
 
@@ -190,9 +190,14 @@ fn a_scrub_that_lacks_memory_finds_no_damage_in_the_log() {
 
 #[test]
 fn a_compaction_that_meets_a_bad_sector_lists_the_file_and_writes_go_on() {
-    let (_folder, mut disk, _) = filled(Some(libc::ENODATA));
+    let folder = tempfile::tempdir().unwrap();
+    let mut disk = open(folder.path());
+    // With a record, as every real file has, it stays in the first level.
+    disk.engine.write(&[EngineWrite::Record { group: 1, record: b"record" }]).unwrap();
+    write_rows(&mut disk, 100, 30_000).unwrap();
+    kernel::set_bad_sector(&file_of_rows(folder.path().join("state")), Some(libc::ENODATA));
     // The first level cannot hold this many files, so the writes wait for its compaction.
-    (0..51).for_each(|_| write_rows(&mut disk, 1, 500_000).unwrap());
+    (0..64).for_each(|_| write_rows(&mut disk, 1, 500_000).unwrap());
     assert!(disk.engine.has_bad_file());
 }
 
