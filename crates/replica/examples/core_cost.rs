@@ -11,7 +11,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tidewell_model::storage::{HashRange, Period, ReadError, Scan, Table, Txn, View};
 use tidewell_model::{NodeId, ShardId};
 use tidewell_replica::memory::MemoryLog;
-use tidewell_replica::{Config, Engine, EngineWrite, Event, Replicas, WriteError};
+use tidewell_replica::{Config, Engine, Event, Piece, Replicas, WriteError};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -38,7 +38,7 @@ impl Engine for Sink {
         Sink
     }
 
-    fn write(&mut self, batch: &[EngineWrite<'_>]) -> Result<(), WriteError> {
+    fn apply(&mut self, batch: &[Piece<'_>]) -> Result<(), WriteError> {
         std::hint::black_box(batch);
         Ok(())
     }

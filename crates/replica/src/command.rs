@@ -1,6 +1,6 @@
 //! What log entries and snapshot chunks hold. An entry's first byte names its format, and 3 is [packed](crate::packed).
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 use tidewell_model::cluster::CONTROL_GROUP;
 use tidewell_model::storage::{HashRange, Period, Table};
@@ -13,7 +13,7 @@ const ROWS: u8 = 1;
 const RESHAPE: u8 = 2;
 /// In place of a value's length.
 const DELETED: u32 = u32::MAX;
-const ROW_HEADER_BYTES: usize = 9;
+pub(crate) const ROW_HEADER_BYTES: usize = 9;
 
 /// A table's place here is its number in the stored format.
 pub(crate) const TABLES: [Table; 5] =
@@ -27,6 +27,7 @@ pub(crate) fn table_number(table: Table) -> u8 {
 }
 
 /// The table with this number, and what follows its period.
+#[inline]
 pub(crate) fn take_table(number: u8, rest: &[u8]) -> Option<(Table, &[u8])> {
     match number {
         PERIOD_TABLE => rest.split_first_chunk().map(|(end, rest)| (Table::Period(Period(*end)), rest)),
@@ -101,13 +102,43 @@ impl RowWriter {
         Self(bytes)
     }
 
-    pub fn push(&mut self, row: Row<'_>) {
-        self.0.put_u8(table_number(row.table));
-        self.0.put_u32_le(row.key.len() as u32);
-        self.0.put_u32_le(row.value.map_or(DELETED, |value| value.len() as u32));
-        row.table.period().inspect(|period| self.0.put_slice(&period.0));
-        self.0.put_slice(row.key);
-        self.0.put_slice(row.value.unwrap_or_default());
+    pub fn push(&mut self, Row { table, key, value }: Row<'_>) {
+        self.push_joined(table, [key, &[]], value);
+    }
+
+    /// The same for a key in two pieces.
+    pub fn push_joined(&mut self, table: Table, key: [&[u8]; 2], value: Option<&[u8]>) {
+        self.push_head(table, key, value.map(<[u8]>::len));
+        self.0.extend_from_slice(value.unwrap_or_default());
+    }
+
+    /// Has `fill` make a value of `len` bytes in its place. Adds nothing unless that succeeds.
+    pub fn push_made(
+        &mut self,
+        table: Table,
+        key: [&[u8]; 2],
+        len: usize,
+        fill: impl FnOnce(&mut [u8]) -> bool,
+    ) -> bool {
+        let start = self.0.len();
+        self.push_head(table, key, Some(len));
+        let value_start = self.0.len();
+        self.0.resize(value_start + len, 0);
+        let is_made = fill(&mut self.0[value_start..]);
+        if !is_made {
+            self.0.truncate(start);
+        }
+        is_made
+    }
+
+    #[inline]
+    fn push_head(&mut self, table: Table, key: [&[u8]; 2], value_len: Option<usize>) {
+        let mut header = [table_number(table); ROW_HEADER_BYTES];
+        header[1..5].copy_from_slice(&((key[0].len() + key[1].len()) as u32).to_le_bytes());
+        header[5..].copy_from_slice(&value_len.map_or(DELETED, |len| len as u32).to_le_bytes());
+        self.0.extend_from_slice(&header);
+        table.period().inspect(|period| self.0.extend_from_slice(&period.0));
+        key.iter().filter(|piece| !piece.is_empty()).for_each(|piece| self.0.extend_from_slice(piece));
     }
 
     /// Overwrites the value of the row that starts at `place`, which must be of the same length.
@@ -144,6 +175,7 @@ impl<'a> Rows<'a> {
 impl<'a> Iterator for Rows<'a> {
     type Item = Row<'a>;
 
+    #[inline]
     fn next(&mut self) -> Option<Row<'a>> {
         let (mut header, rest) = self.0.split_at_checked(ROW_HEADER_BYTES)?;
         let (table, rest) = take_table(header.get_u8(), rest)?;

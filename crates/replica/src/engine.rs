@@ -9,6 +9,7 @@ use bytes::Bytes;
 use tidewell_model::ShardId;
 use tidewell_model::storage::{HashRange, Period, ReadError, Table, View};
 
+use crate::command::{ROW_HEADER_BYTES, Row, Rows};
 use crate::{Waiting, WriteError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +41,44 @@ pub enum EngineWrite<'a> {
         group: ShardId,
         record: &'a [u8],
     },
+}
+
+impl<'a> From<Row<'a>> for EngineWrite<'a> {
+    fn from(row @ Row { table, key, value }: Row<'a>) -> Self {
+        match (row.expired_period(), value) {
+            (Some(period), end) => Self::Expire { period, start: key, end },
+            (None, Some(value)) => Self::Put { table, key, value },
+            (None, None) => Self::Delete { table, key },
+        }
+    }
+}
+
+/// Some of a batch's writes.
+#[derive(Clone, Copy, Debug)]
+pub enum Piece<'a> {
+    /// As a plain entry has them, so that an engine can keep them without a copy. An entry of another kind has none.
+    Rows(&'a Bytes),
+    One(EngineWrite<'a>),
+}
+
+impl<'a> Piece<'a> {
+    pub fn writes(self) -> impl Iterator<Item = EngineWrite<'a>> {
+        let (rows, one) = match self {
+            Self::Rows(rows) => (Rows::of(rows), None),
+            Self::One(write) => (None, Some(write)),
+        };
+        rows.unwrap_or_default().map(EngineWrite::from).chain(one)
+    }
+
+    pub(crate) fn most_writes(self) -> usize {
+        if let Self::Rows(rows) = self { rows.len() / ROW_HEADER_BYTES } else { 1 }
+    }
+}
+
+impl<'a> From<EngineWrite<'a>> for Piece<'a> {
+    fn from(write: EngineWrite<'a>) -> Self {
+        Self::One(write)
+    }
 }
 
 /// A step in taking a snapshot's rows in as whole files, which costs far less than writing them.
@@ -74,7 +113,11 @@ pub trait Engine: View {
     fn snapshot(&self) -> Self::Snapshot;
 
     /// Applies a batch in order and atomically.
-    fn write(&mut self, batch: &[EngineWrite<'_>]) -> Result<(), WriteError>;
+    fn apply(&mut self, batch: &[Piece<'_>]) -> Result<(), WriteError>;
+
+    fn write(&mut self, batch: &[EngineWrite<'_>]) -> Result<(), WriteError> {
+        self.apply(&Vec::from_iter(batch.iter().copied().map(Piece::One)))
+    }
 
     /// It never waits. Each import has a number of its own.
     fn import(&mut self, number: u64, step: Import);

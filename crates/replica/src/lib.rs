@@ -45,7 +45,7 @@ mod writes;
 pub use crate::tickets::note_of_salvage;
 pub use api::{Config, CopyStatus, Event, FULL_ENTRY_BYTES, GroupStatus, Ousted, Output, Refused, Role};
 pub use draft::Draft;
-pub use engine::{Engine, EngineWrite, Import, ImportState};
+pub use engine::{Engine, EngineWrite, Import, ImportState, Piece};
 pub use followed::{AppliedLog, writes_in};
 pub use group::{Claim, Clocks, Referees};
 pub use jobs::{ChunkRead, SnapshotJob};

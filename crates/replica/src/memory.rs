@@ -12,9 +12,8 @@ use crate::command::{Rows, Territory};
 use crate::layout::{Record, decode_stored};
 use crate::spoilt::SPOILT;
 use crate::waiting::{WAITING, Waiting, is_delta};
-use crate::writes::row_write;
 use crate::{
-    Engine, EngineWrite, Entry, Import, ImportState, Log, LogBatch, LogWrite, StoredGroup, WriteError,
+    Engine, EngineWrite, Entry, Import, ImportState, Log, LogBatch, LogWrite, Piece, StoredGroup, WriteError,
 };
 
 #[derive(Clone, Default)]
@@ -248,7 +247,7 @@ impl MemoryEngine {
             // One that fails may have left some of its rows.
             let taken = import.chunks.len() / if disk.imports_fail { 2 } else { 1 };
             for chunk in &std::mem::take(&mut import.chunks)[..taken] {
-                Rows::of(chunk).unwrap_or_default().for_each(|row| disk.current.apply(row_write(row)));
+                Rows::of(chunk).unwrap_or_default().for_each(|row| disk.current.apply(row.into()));
             }
             import.state = if disk.imports_fail { ImportState::Failed } else { ImportState::Done };
         }
@@ -355,12 +354,12 @@ impl Engine for MemoryEngine {
         self.0.lock().current.clone()
     }
 
-    fn write(&mut self, batch: &[EngineWrite<'_>]) -> Result<(), WriteError> {
+    fn apply(&mut self, batch: &[Piece<'_>]) -> Result<(), WriteError> {
         let disk = &mut *self.0.lock();
         if disk.full {
             return Err(WriteError("injected".into()));
         }
-        batch.iter().for_each(|&write| disk.current.apply(write));
+        batch.iter().flat_map(|piece| piece.writes()).for_each(|write| disk.current.apply(write));
         Ok(())
     }
 

@@ -1,19 +1,18 @@
 //! The writes that all groups gather for the log and for the engine between two flushes of the core.
 
-use std::cell::OnceCell;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tidewell_model::storage::{Table, View};
 use tidewell_model::{HashMap, Millis, ShardId, SpaceHash, mark};
 
-use crate::command::{Row, RowWriter, Rows, Territory};
+use crate::command::{RowWriter, Rows, Territory};
 use crate::imports::Imports;
 use crate::layout::{Position, Record, encode_stored};
 use crate::marker::{BatchId, STAMP, Stamper};
 use crate::packed::{Parts, unpack, unpacked_bytes};
 use crate::waiting::{NewDeltas, WAITING, Waiting};
-use crate::{Config, Engine, EngineWrite, LogBatch, LogWrite, WriteError, spoilt};
+use crate::{Config, Engine, EngineWrite, LogBatch, LogWrite, Piece, WriteError, spoilt};
 
 pub(crate) struct LogQueue {
     pub stamper: Stamper,
@@ -94,10 +93,23 @@ enum Staged {
     Record(ShardId, Bytes),
 }
 
-impl Staged {
-    fn likely_writes(&self) -> usize {
-        const SMALL_ROW_BYTES: usize = 96;
-        1 + if let Self::Rows(data) = self { data.len() / SMALL_ROW_BYTES } else { 0 }
+/// The newest staged value of each key of [`Table::Data`]. Only 0.4.0 logged deltas, so it is filled once one asks.
+#[derive(Default)]
+struct StagedBases {
+    newest: HashMap<Bytes, Option<Bytes>>,
+    /// How many of the staged writes it has taken in.
+    seen: usize,
+}
+
+impl StagedBases {
+    fn find(&mut self, staged: &[Staged], key: &[u8]) -> Option<Option<Bytes>> {
+        for staged in &staged[std::mem::replace(&mut self.seen, staged.len())..] {
+            let Staged::Rows(text) = staged else { continue };
+            let rows = Rows::of(text).unwrap_or_default().filter(|row| row.table == Table::Data);
+            self.newest
+                .extend(rows.map(|row| (text.slice_ref(row.key), row.value.map(|it| text.slice_ref(it)))));
+        }
+        self.newest.get(key).cloned()
     }
 }
 
@@ -133,32 +145,20 @@ impl EngineQueue {
     /// Here a delta meets its base: the last row of its key that is staged before it, or else the engine's. The engine stores
     /// rows together with the index that they are of, so that holds after a crash too. Returns the spaces in which that failed.
     pub fn unpack(&mut self, engine: &impl View) -> Vec<SpaceHash> {
-        let count =
-            self.staged.iter().rposition(|it| matches!(it, Staged::Packed(..))).map_or(0, |at| at + 1);
-        let (unpacked, mut damaged) = (vec![OnceCell::new(); count], Vec::new());
-        let mut newest: HashMap<&[u8], (&Bytes, Option<&[u8]>)> = HashMap::default();
-        for (at, staged) in self.staged[..count].iter().enumerate() {
-            let base_of = |table, key: &[u8], to_wait: &NewDeltas| match newest.get(key) {
-                Some(&(rows, value)) => {
+        let (mut damaged, mut bases) = (Vec::new(), StagedBases::default());
+        for at in 0..self.staged.len() {
+            let (earlier, later) = self.staged.split_at_mut(at);
+            let Staged::Packed(size, part) = &later[0] else { continue };
+            let base_of = |table, key: &[u8], to_wait: &NewDeltas| match bases.find(earlier, key) {
+                Some(value) => {
                     mark!("a delta's base has yet to reach the engine");
-                    Ok(value.map(|value| rows.slice_ref(value)))
+                    Ok(value)
                 }
                 // A second read might succeed, and would lack the earlier delta.
                 None if to_wait.contains_key(key) => Err(spoilt::error()),
                 None => engine.get(table, key),
             };
-            let rows = match staged {
-                Staged::Rows(rows) => rows,
-                Staged::Packed(size, part) => unpacked[at]
-                    .get_or_init(|| unpack((*size, part), base_of, &mut self.to_wait, &mut damaged)),
-                Staged::Clear(_) | Staged::Record(..) => continue,
-            };
-            let bases = Rows::of(rows).filter(|_| at + 1 < count).unwrap_or_default();
-            newest
-                .extend(bases.filter(|row| row.table == Table::Data).map(|row| (row.key, (rows, row.value))));
-        }
-        for (staged, rows) in self.staged.iter_mut().zip(unpacked) {
-            rows.into_inner().into_iter().for_each(|rows| *staged = Staged::Rows(rows));
+            later[0] = Staged::Rows(unpack((*size, part), base_of, &mut self.to_wait, &mut damaged));
         }
         damaged
     }
@@ -213,29 +213,27 @@ impl EngineQueue {
             return Ok(());
         }
         self.stage_waiting(&engine.waiting());
-        let mut batch = Vec::with_capacity(self.staged.iter().map(Staged::likely_writes).sum());
+        let mut batch = Vec::with_capacity(self.staged.len());
         for staged in &self.staged {
             match staged {
-                Staged::Rows(data) => batch.extend(Rows::of(data).unwrap_or_default().map(row_write)),
+                Staged::Rows(data) => batch.push(Piece::Rows(data)),
                 Staged::Packed(..) => unreachable!("entries are unpacked first"),
                 Staged::Clear(territory) => {
                     let mut periods = engine.periods();
-                    periods.extend(batch.iter().filter_map(|write| match write {
+                    periods.extend(batch.iter().flat_map(|it| it.writes()).filter_map(|write| match write {
                         EngineWrite::Put { table, .. } => table.period(),
                         _ => None,
                     }));
-                    let (start, end, tables) =
-                        (territory.start(), territory.end(), territory.tables(periods));
-                    batch.extend(tables.into_iter().map(|table| EngineWrite::DeleteRange {
-                        table,
-                        start,
-                        end,
-                    }));
+                    let (start, end) = (territory.start(), territory.end());
+                    let deletion = |table| Piece::One(EngineWrite::DeleteRange { table, start, end });
+                    batch.extend(territory.tables(periods).into_iter().map(deletion));
                 }
-                Staged::Record(group, record) => batch.push(EngineWrite::Record { group: *group, record }),
+                Staged::Record(group, record) => {
+                    batch.push(EngineWrite::Record { group: *group, record }.into())
+                }
             }
         }
-        engine.write(&batch)?;
+        engine.apply(&batch)?;
         self.staged.clear();
         self.writes += 1;
         self.unflushed_since.get_or_insert(now);
@@ -279,14 +277,6 @@ impl EngineQueue {
 
     pub fn is_flushed(&self, flush: u64) -> bool {
         flush <= self.flushes_done
-    }
-}
-
-pub(crate) fn row_write(row @ Row { table, key, value }: Row<'_>) -> EngineWrite<'_> {
-    match (row.expired_period(), value) {
-        (Some(period), end) => EngineWrite::Expire { period, start: key, end },
-        (None, Some(value)) => EngineWrite::Put { table, key, value },
-        (None, None) => EngineWrite::Delete { table, key },
     }
 }
 

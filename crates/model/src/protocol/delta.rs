@@ -59,11 +59,36 @@ fn put_step(delta: &mut Vec<u8>, new: &[u8], from: usize, len: usize) {
 }
 
 /// As postcard reads a `usize`.
-pub fn put_number(out: &mut Vec<u8>, number: usize) {
-    postcard::to_io(&number, out).expect("encoding into memory");
+#[inline]
+pub fn put_number(out: &mut Vec<u8>, mut number: usize) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}
+
+/// Reads what [`put_number`] wrote.
+#[inline]
+pub fn take_number(text: &mut &[u8]) -> Option<usize> {
+    let number;
+    (number, *text) = match **text {
+        [low @ ..0x80, ref rest @ ..] => (low.into(), rest),
+        [low, high @ ..0x80, ref rest @ ..] => (usize::from(low & 0x7f) | usize::from(high) << 7, rest),
+        _ => postcard::take_from_bytes(text).ok()?,
+    };
+    Some(number)
+}
+
+/// Reads what [`put_bytes`] wrote.
+#[inline]
+pub fn take_bytes<'a>(text: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let len = take_number(text)?;
+    text.split_off(..len)
 }
 
 /// As postcard reads a `&[u8]`, which it would write byte by byte.
+#[inline]
 pub fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
     put_number(out, bytes.len());
     out.extend_from_slice(bytes);

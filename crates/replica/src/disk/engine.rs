@@ -24,7 +24,7 @@ use super::worker::{Worker, giving_way};
 use super::write_back::{self, Job, Written};
 use super::{DataFolder, OpenError};
 use crate::waiting::{WAITING, Waiting};
-use crate::{Engine, EngineWrite, Import, ImportState, WriteError};
+use crate::{Engine, EngineWrite, Import, ImportState, Piece, WriteError};
 
 // Both work in bursts of seconds, which requests should not wait behind. Neither may starve on a busy machine.
 const COMPACTION_NICENESS: i32 = 10;
@@ -222,7 +222,7 @@ impl DiskEngine {
         self.rocks.leisure.set_time_left(if has_backlog { 0.0 } else { time_left });
     }
 
-    /// Moves on by a batch of so many writes.
+    /// Moves on by a batch of at most so many writes.
     fn advance(&mut self, writes: usize) -> Times {
         let now = Moment::try_from(*self.now as usize + writes).expect("a buffer ends long before");
         let before = std::mem::replace(&mut self.now, Arc::new(now));
@@ -293,15 +293,15 @@ impl Engine for DiskEngine {
         DiskSnapshot { top: self.top.clone(), moment: self.now.clone(), waiting: self.waiting.clone() }
     }
 
-    fn write(&mut self, batch: &[EngineWrite<'_>]) -> Result<(), WriteError> {
+    fn apply(&mut self, batch: &[Piece<'_>]) -> Result<(), WriteError> {
         self.retire_buffers()?;
         if (self.newest_share() > self.ends_at && self.has_room_to_flush()) || *self.now > Moment::MAX / 4 {
             self.start_buffer();
         }
-        let times = self.advance(batch.len());
+        let times = self.advance(batch.iter().map(|piece| piece.most_writes()).sum());
         self.newest().write(batch, times);
-        for write in batch {
-            if let EngineWrite::Record { group: WAITING, record } = write {
+        for piece in batch {
+            if let Piece::One(EngineWrite::Record { group: WAITING, record }) = piece {
                 self.waiting = Waiting::decode(record).expect("the core has encoded it");
             }
         }

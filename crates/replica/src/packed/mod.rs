@@ -6,7 +6,8 @@
 mod packer;
 
 use bytes::Bytes;
-use postcard::take_from_bytes;
+use smallvec::SmallVec;
+use tidewell_model::delta::{take_bytes, take_number};
 use tidewell_model::following::RowWrite;
 use tidewell_model::storage::{ReadError, Table};
 use tidewell_model::{SpaceHash, delta, mark};
@@ -69,7 +70,7 @@ impl<'a> Parts<'a> {
 
     pub fn is_valid(&self) -> bool {
         let is_whole = |(size, part): (usize, _)| {
-            let mut rows = PackedRows { rest: part, spaces: Vec::new() };
+            let mut rows = PackedRows::of(part);
             let room = rows.try_fold(size, |room, row| room.checked_sub(row.size));
             size <= MOST_PART_BYTES && room.is_some() && rows.rest.is_empty()
         };
@@ -82,7 +83,8 @@ impl<'a> Iterator for Parts<'a> {
     type Item = (usize, &'a [u8]);
 
     fn next(&mut self) -> Option<Self::Item> {
-        let (part, rest) = take_from_bytes(self.0).ok()?;
+        let mut rest = self.0;
+        let part = (take_number(&mut rest)?, take_bytes(&mut rest)?);
         self.0 = rest;
         Some(part)
     }
@@ -97,36 +99,38 @@ pub(crate) fn unpacked_bytes(entry: &[u8]) -> usize {
 /// the row cannot be unpacked otherwise, it is [`SPOILT`]. Either way its space is noted as `damaged`.
 pub(crate) fn unpack(
     (size, part): (usize, &[u8]),
-    base_of: impl Fn(Table, &[u8], &NewDeltas) -> Result<Option<Bytes>, ReadError>,
+    mut base_of: impl FnMut(Table, &[u8], &NewDeltas) -> Result<Option<Bytes>, ReadError>,
     to_wait: &mut NewDeltas,
     damaged: &mut Vec<SpaceHash>,
 ) -> Bytes {
-    let (mut writer, mut key) = (RowWriter::with_capacity(size), Vec::new());
-    for PackedRow { table, space, own_key, form, size, bytes } in
-        (PackedRows { rest: part, spaces: Vec::new() })
-    {
-        space.clone_into(&mut key);
-        key.extend_from_slice(own_key);
-        let value = match form {
-            LZ4 => lz4_flex::block::decompress(bytes, size).ok(),
-            DELTA => match base_of(table, &key, to_wait) {
+    let mut writer = RowWriter::with_capacity(size);
+    for PackedRow { table, space, own_key, form, size, bytes } in PackedRows::of(part) {
+        let key = [space, own_key];
+        let is_whole = match form {
+            LZ4 => writer.push_made(table, key, size, |value| {
+                lz4_flex::block::decompress_into(bytes, value).is_ok_and(|len| len == size)
+            }),
+            DELTA => match base_of(table, &key.concat(), to_wait) {
                 Err(_) if table == Table::Data => {
                     mark!("a copy cannot read a delta's base");
-                    to_wait.entry(key.clone()).or_default().push(bytes.to_vec());
-                    damaged.push(head_of(&key));
+                    to_wait.entry(key.concat()).or_default().push(bytes.to_vec());
+                    damaged.push(head_of(&key.concat()));
                     continue;
                 }
-                base => base.ok().flatten().and_then(|base| delta::apply(&base, bytes, size)),
+                base => {
+                    let value = base.ok().flatten().and_then(|base| delta::apply(&base, bytes, size));
+                    value.inspect(|value| writer.push_joined(table, key, Some(value))).is_some()
+                }
             },
             _ => {
-                writer.push(Row { table, key: &key, value: (form == PLAIN).then_some(bytes) });
-                continue;
+                writer.push_joined(table, key, (form == PLAIN).then_some(bytes));
+                true
             }
         };
-        if value.is_none() {
-            damaged.push(head_of(&key));
+        if !is_whole {
+            damaged.push(head_of(&key.concat()));
+            writer.push_joined(table, key, Some(SPOILT));
         }
-        writer.push(Row { table, key: &key, value: Some(value.as_deref().unwrap_or(SPOILT)) });
     }
     writer.finish()
 }
@@ -136,9 +140,7 @@ pub(crate) fn writes_in_part(
     part: &[u8],
     visit: &mut impl FnMut(Table, &[u8], &[u8], RowWrite<&[u8]>),
 ) -> Option<()> {
-    for PackedRow { table, space, own_key, form, size, bytes } in
-        (PackedRows { rest: part, spaces: Vec::new() })
-    {
+    for PackedRow { table, space, own_key, form, size, bytes } in PackedRows::of(part) {
         let mut visit = |write: RowWrite<&[u8]>| visit(table, space, own_key, write);
         match form {
             DELETED => visit(RowWrite::Delete),
@@ -174,26 +176,31 @@ struct PackedRow<'a> {
 
 struct PackedRows<'a> {
     rest: &'a [u8],
-    spaces: Vec<&'a [u8]>,
+    spaces: SmallVec<[&'a [u8]; 16]>,
+}
+
+impl<'a> PackedRows<'a> {
+    fn of(part: &'a [u8]) -> Self {
+        Self { rest: part, spaces: SmallVec::new() }
+    }
 }
 
 impl<'a> Iterator for PackedRows<'a> {
     type Item = PackedRow<'a>;
 
+    #[inline]
     fn next(&mut self) -> Option<PackedRow<'a>> {
         let (&first, rest) = self.rest.split_first()?;
-        let ((table, rest), form) = (take_table(first & !FORM, rest)?, first & FORM);
-        let (number, mut rest) = take_from_bytes::<usize>(rest).ok()?;
+        let ((table, mut rest), form) = (take_table(first & !FORM, rest)?, first & FORM);
+        let number = take_number(&mut rest)?;
         if number == self.spaces.len() {
-            let (space, after) = take_from_bytes(rest).ok()?;
-            self.spaces.push(space);
-            rest = after;
+            self.spaces.push(take_bytes(&mut rest)?);
         }
-        let (space, (own_key, rest)) = (*self.spaces.get(number)?, take_from_bytes(rest).ok()?);
-        let ((size, bytes), rest) = match form {
-            DELETED => ((0, &[][..]), rest),
-            PLAIN => take_from_bytes(rest).map(|(bytes, rest)| ((0, bytes), rest)).ok()?,
-            LZ4 | DELTA => take_from_bytes(rest).ok()?,
+        let (space, own_key) = (*self.spaces.get(number)?, take_bytes(&mut rest)?);
+        let (size, bytes) = match form {
+            DELETED => (0, &[][..]),
+            PLAIN => (0, take_bytes(&mut rest)?),
+            LZ4 | DELTA => (take_number(&mut rest)?, take_bytes(&mut rest)?),
             _ => return None,
         };
         self.rest = rest;

@@ -30,21 +30,36 @@ impl Directory {
         self.chunks.len().saturating_sub(1) * CHUNK_BYTES
     }
 
+    #[inline]
     pub fn prefetch(&self, hash: u32) {
-        self.search(hash).take(1).for_each(|at| prefetch(self.slot(at)));
+        if !self.chunks.is_empty() {
+            prefetch(&self.slot(self.home_of(hash))[0]);
+        }
     }
 
-    /// All that were inserted with this hash.
-    pub fn find(&self, hash: u32) -> impl Iterator<Item = Block> {
-        let run = self.search(hash).map_while(|at| decode(self.slot(at)));
-        run.filter_map(move |(other, block)| (other == hash).then_some(block))
+    /// The first that was inserted with this hash, and passes the test.
+    #[inline]
+    pub fn find(&self, hash: u32, is_it: impl Fn(Block) -> bool) -> Option<Block> {
+        if self.chunks.is_empty() {
+            return None;
+        }
+        let mut at = self.home_of(hash);
+        loop {
+            match decode(self.slot(at))? {
+                (other, block) if other == hash && is_it(block) => return Some(block),
+                _ => at = self.after(at),
+            }
+        }
     }
 
     pub fn insert(&mut self, hash: u32, block: Block) {
         if self.len >= self.slots() / 8 * 5 {
             self.grow();
         }
-        let at = self.search(hash).find(|&at| decode(self.slot(at)).is_none()).expect("it is never full");
+        let mut at = self.home_of(hash);
+        while decode(self.slot(at)).is_some() {
+            at = self.after(at);
+        }
         self.chunks[at / SLOTS_PER_CHUNK].as_chunks_mut().0[at % SLOTS_PER_CHUNK] =
             (u64::from(hash) << 32 | u64::from(block.get())).to_ne_bytes();
         self.len += 1;
@@ -60,9 +75,13 @@ impl Directory {
         *self = grown;
     }
 
-    fn search(&self, hash: u32) -> impl Iterator<Item = usize> + use<> {
-        let first = ((u64::from(hash) * self.slots() as u64) >> 32) as usize;
-        (first..self.slots()).chain(0..first)
+    fn home_of(&self, hash: u32) -> usize {
+        ((u64::from(hash) * self.slots() as u64) >> 32) as usize
+    }
+
+    /// Their number is a power of two, and some are always empty.
+    fn after(&self, at: usize) -> usize {
+        (at + 1) & (self.slots() - 1)
     }
 
     fn slots(&self) -> usize {

@@ -1,11 +1,12 @@
 //! Recent writes, in memory, in one part for each lane.
 //!
-//! The engine's writer only copies each row into its part's inbox, and the lane indexes it. Whoever reads a part
+//! The engine's writer only puts each row into its part's inbox, and the lane indexes it. Whoever reads a part
 //! first indexes what is waiting, so nothing but time depends on the lanes.
 
 mod arena;
 mod directory;
 mod listing;
+mod parcel;
 mod part;
 mod pool;
 mod shortcuts;
@@ -20,19 +21,19 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use bytes::Bytes;
 use itertools::Itertools;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
-use smallvec::SmallVec;
 use tidewell_model::ShardId;
 use tidewell_model::prefetch::prefetch;
 use tidewell_model::storage::{Period, Scan, Table};
 use tidewell_model::wire::LaneId;
 
 use self::listing::Listed;
-use self::part::{Change, Part, ROWS_FETCHED_TOGETHER};
+use self::parcel::{Dealer, Parcel};
+use self::part::{Part, ROWS_FETCHED_TOGETHER};
 pub use self::pool::Pool;
 pub use self::shortcuts::{Shortcut, just_above};
-use crate::EngineWrite;
-use crate::command::table_number;
+use crate::command::{Row, table_number};
 use crate::key::{Key, head_of, is_ahead};
+use crate::{EngineWrite, Piece};
 
 /// Every read checks every cleared range. Charging this much for one keeps them few.
 const RANGE_BYTES: usize = 256 << 10;
@@ -40,7 +41,7 @@ const RANGE_BYTES: usize = 256 << 10;
 const MOST_WAITING_BYTES: usize = 1 << 20;
 const KEYS_PER_LOCK: usize = 64;
 
-/// How many writes a buffer had taken at the end of a batch.
+/// The end of a batch. It rises by at least the count of writes.
 pub type Moment = u32;
 
 /// A key and its value, or `None` if it was deleted.
@@ -78,37 +79,6 @@ pub struct Times {
     pub oldest_read: Moment,
 }
 
-/// One part's rows of a batch.
-struct Parcel {
-    times: Times,
-    /// The lengths of keys and values, which follow each other in `text`.
-    rows: Vec<(Table, u32, Option<u32>)>,
-    text: Vec<u8>,
-}
-
-impl Parcel {
-    fn push(&mut self, (table, key, value): Change<'_>) {
-        self.rows.push((table, key.len() as u32, value.map(|value| value.len() as u32)));
-        self.text.extend_from_slice(key);
-        self.text.extend_from_slice(value.unwrap_or_default());
-    }
-
-    fn bytes(&self) -> usize {
-        size_of_val(&self.rows[..]) + self.text.len()
-    }
-
-    fn write_to(&self, part: &mut Part) {
-        part.forget_before(self.times.oldest_read);
-        let mut text = &self.text[..];
-        let mut next = |len: u32| text.split_off(..len as usize).expect("the lengths add up");
-        for rows in self.rows.chunks(ROWS_FETCHED_TOGETHER) {
-            let changes = rows.iter().map(|&(table, key, value)| (table, next(key), value.map(&mut next)));
-            let changes = changes.inspect(|(_, key, _)| prefetch(*key));
-            part.write(&SmallVec::<[_; ROWS_FETCHED_TOGETHER]>::from_iter(changes), self.times.now);
-        }
-    }
-}
-
 /// Aligned, so that lanes share no line of the processor's cache.
 #[repr(align(128))]
 struct SharedPart {
@@ -131,7 +101,7 @@ impl SharedPart {
         if self.waiting_bytes.load(Relaxed) > MOST_WAITING_BYTES {
             self.catch_up();
         }
-        self.waiting_bytes.fetch_add(parcel.bytes(), Release);
+        self.waiting_bytes.fetch_add(parcel.bytes, Release);
         self.inbox.lock().push(parcel);
     }
 
@@ -144,7 +114,7 @@ impl SharedPart {
         std::mem::swap(&mut *taken, &mut self.inbox.lock());
         for parcel in taken.drain(..) {
             self.change(|part| parcel.write_to(part));
-            self.waiting_bytes.fetch_sub(parcel.bytes(), Release);
+            self.waiting_bytes.fetch_sub(parcel.bytes, Release);
         }
     }
 
@@ -211,43 +181,45 @@ impl Buffer {
     }
 
     /// Only one thread may write.
-    pub fn write(&self, batch: &[EngineWrite<'_>], times: Times) {
-        let mut changes = Vec::with_capacity(batch.len());
-        let clear = |changes: &mut Vec<_>, is_expiry, table, start: &[u8], end: Option<&[u8]>| {
-            self.post(&std::mem::take(changes), times);
-            let (start, end) = (start.to_vec(), end.map(<[u8]>::to_vec));
-            self.clear(&ClearedRange { written: times.now, is_expiry, table, start, end });
-        };
-        for write in batch {
-            match *write {
-                EngineWrite::Put { table, key, value } => changes.push((table, key, Some(value))),
-                EngineWrite::Delete { table, key } => changes.push((table, key, None)),
-                EngineWrite::DeleteRange { table, start, end } => {
-                    clear(&mut changes, false, table, start, end)
-                }
-                EngineWrite::Expire { period, start, end } => {
-                    clear(&mut changes, true, Table::Period(period), start, end)
-                }
-                EngineWrite::Record { group, record } => {
-                    self.records.lock().insert(group, Bytes::copy_from_slice(record));
+    pub fn write<'a>(&self, batch: &[impl Into<Piece<'a>> + Copy], times: Times) {
+        let mut dealer = Dealer::new(self.lanes());
+        let pieces = || batch.iter().map(|&piece| piece.into());
+        // A leader's own rows are in its lanes' caches.
+        let mut fetched =
+            pieces().filter_map(|it| if let Piece::Rows(rows) = it { Some(rows) } else { None });
+        let mut fetch_next = || fetched.next().into_iter().for_each(|rows| prefetch(&rows[..]));
+        fetch_next();
+        for piece in pieces() {
+            if let Piece::Rows(rows) = piece {
+                fetch_next();
+                if dealer.take_whole(rows) {
+                    continue;
                 }
             }
+            piece.writes().for_each(|write| self.deal(&mut dealer, write, times));
         }
-        self.post(&changes, times);
+        self.post(&mut dealer, times);
     }
 
-    fn post(&self, changes: &[Change<'_>], times: Times) {
-        let mut sizes = vec![(0, 0); self.lanes()];
-        for (_, key, value) in changes {
-            let (rows, bytes) = &mut sizes[self.lane_of(key)];
-            (*rows, *bytes) = (*rows + 1, *bytes + key.len() + value.map_or(0, <[u8]>::len));
-        }
-        let parcel =
-            |(rows, bytes)| Parcel { times, rows: Vec::with_capacity(rows), text: Vec::with_capacity(bytes) };
-        let mut parcels = Vec::from_iter(sizes.into_iter().map(parcel));
-        changes.iter().for_each(|&change| parcels[self.lane_of(change.1)].push(change));
-        let addressed = self.parts.iter().zip(parcels).filter(|(_, parcel)| !parcel.rows.is_empty());
-        addressed.for_each(|(part, parcel)| part.post(parcel));
+    fn deal(&self, dealer: &mut Dealer, write: EngineWrite<'_>, times: Times) {
+        let (is_expiry, table, start, end) = match write {
+            EngineWrite::Put { table, key, value } => {
+                return dealer.copy(Row { table, key, value: Some(value) });
+            }
+            EngineWrite::Delete { table, key } => return dealer.copy(Row { table, key, value: None }),
+            EngineWrite::Record { group, record } => {
+                return drop(self.records.lock().insert(group, Bytes::copy_from_slice(record)));
+            }
+            EngineWrite::DeleteRange { table, start, end } => (false, table, start, end),
+            EngineWrite::Expire { period, start, end } => (true, Table::Period(period), start, end),
+        };
+        self.post(dealer, times);
+        let (start, end) = (start.to_vec(), end.map(<[u8]>::to_vec));
+        self.clear(&ClearedRange { written: times.now, is_expiry, table, start, end });
+    }
+
+    fn post(&self, dealer: &mut Dealer, times: Times) {
+        dealer.parcels(times).for_each(|(lane, parcel)| self.parts[lane].post(parcel));
     }
 
     fn clear(&self, range: &ClearedRange) {

@@ -18,7 +18,7 @@ use super::listing::{Listed, Listing, heads_of};
 use super::pool::Pool;
 use super::shortcuts::{Shortcut, Shortcuts};
 use super::{ClearedRange, Moment, OwnedRow};
-use crate::command::table_number;
+use crate::command::{Row, table_number};
 use crate::key::{Key, first_of_each_in_order};
 
 pub const ROWS_FETCHED_TOGETHER: usize = 32;
@@ -38,9 +38,6 @@ enum Field {
 
 const FIELDS_BYTES: usize = (Field::Table as usize + 1) * size_of::<u32>();
 const USUAL_ENTRY_BYTES: usize = FIELDS_BYTES + 48;
-
-/// A table, a key, and a value unless it is deleted.
-pub type Change<'a> = (Table, &'a [u8], Option<&'a [u8]>);
 
 #[derive(Clone, Copy)]
 struct Version {
@@ -127,21 +124,28 @@ impl Part {
     }
 
     /// Takes up to [`ROWS_FETCHED_TOGETHER`], in short loops whose misses of the processor's cache overlap.
-    pub fn write(&mut self, changes: &[Change<'_>], now: Moment) {
-        let mut hashes = [0; ROWS_FETCHED_TOGETHER];
-        for (at, &(table, key, _)) in changes.iter().enumerate() {
-            hashes[at] = self.hash(table, key);
-            self.entries.prefetch(hashes[at]);
+    /// What one loop has fetched is used by the next but one.
+    pub fn write(&mut self, rows: &[Row<'_>], now: Moment) {
+        let (mut hashes, mut values) = ([0; ROWS_FETCHED_TOGETHER], [None; ROWS_FETCHED_TOGETHER]);
+        let hashes = &mut hashes[..rows.len()];
+        hashes.iter_mut().zip(rows).for_each(|(hash, row)| *hash = self.hash(row.table, row.key));
+        hashes.iter().for_each(|&hash| self.entries.prefetch(hash));
+        for (block, row) in values.iter_mut().zip(rows) {
+            *block = row.value.map(|value| (self.arena.allocate(value.len()), value));
+            block.inspect(|&(block, value)| prefetch(&self.arena.at(block)[..value.len()]));
         }
-        for &hash in &hashes[..changes.len()] {
-            self.entries.find(hash).take(1).for_each(|entry| self.keys().prefetch(entry));
+        for &hash in &*hashes {
+            self.entries.find(hash, |_| true).inspect(|&entry| self.keys().prefetch(entry));
         }
-        for (at, &(table, key, value)) in changes.iter().enumerate() {
-            let (entry, earlier) = match self.find(hashes[at], table, key) {
+        for &(block, value) in values.iter().flatten() {
+            self.arena.at_mut(block)[..value.len()].copy_from_slice(value);
+        }
+        for ((&Row { table, key, .. }, &hash), value) in rows.iter().zip(&*hashes).zip(values) {
+            let (entry, earlier) = match self.find(hash, table, key) {
                 Some(entry) => (entry, self.set_aside(entry, now)),
-                None => (self.add(hashes[at], table, key), 0),
+                None => (self.add(hash, table, key), 0),
             };
-            self.set_value(entry, value, now, earlier);
+            self.set_value(entry, value.map(|(block, value)| (block, value.len())), now, earlier);
             if value.is_some() {
                 self.put.push_back((now, entry));
                 self.shortcuts.get_mut().note_row(table, key);
@@ -236,9 +240,7 @@ impl Part {
 
     fn find(&self, hash: u32, table: Table, key: &[u8]) -> Option<Block> {
         let (table, keys) = (self.place_of(table)? as u32, self.keys());
-        self.entries
-            .find(hash)
-            .find(|&entry| keys.field(entry, Field::Table) == table && keys.of(entry) == key)
+        self.entries.find(hash, |entry| keys.field(entry, Field::Table) == table && keys.of(entry) == key)
     }
 
     fn add(&mut self, hash: u32, table: Table, key: &[u8]) -> Block {
@@ -261,12 +263,8 @@ impl Part {
         self.forgotten + self.replaced.len() as u32
     }
 
-    fn set_value(&mut self, entry: Block, value: Option<&[u8]>, now: Moment, earlier: u32) {
-        let (block, len) = value.map_or((0, 0), |value| {
-            let block = self.arena.allocate(value.len());
-            self.arena.at_mut(block)[..value.len()].copy_from_slice(value);
-            (block.get(), value.len() as u32)
-        });
+    fn set_value(&mut self, entry: Block, value: Option<(Block, usize)>, now: Moment, earlier: u32) {
+        let (block, len) = value.map_or((0, 0), |(block, len)| (block.get(), len as u32));
         self.set(
             entry,
             [(Field::Written, now), (Field::Value, block), (Field::ValueLen, len), (Field::Earlier, earlier)],
