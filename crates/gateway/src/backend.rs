@@ -1,6 +1,7 @@
 //! What the gateway needs from the node that it runs in.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use tidewell_model::cluster::{Answer, Question};
@@ -20,6 +21,11 @@ pub trait Backend: Send + Sync + 'static {
     /// For timeouts, which need none of the rest.
     fn mono(&self) -> Millis {
         self.now().mono
+    }
+
+    /// Of the node's tick. It is zero on a node that is nearly idle.
+    fn period(&self) -> Duration {
+        Duration::ZERO
     }
 
     /// The cluster's, from the cached map.

@@ -117,7 +117,7 @@ impl Gateway {
         max_connections: usize,
         tls: Option<TlsAcceptor>,
     ) {
-        let _writers = live::Writers::start(live::keep_up(self.clone()));
+        let _writers = live::Writers::start(live::keep_up(self.clone()), self.backend.clone());
         tokio::join!(
             self.calls.keep_time(),
             self.follow_issuers(),

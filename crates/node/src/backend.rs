@@ -58,6 +58,10 @@ impl Backend for NodeBackend {
         self.clock.elapsed().as_millis() as Millis
     }
 
+    fn period(&self) -> std::time::Duration {
+        self.switchboard.parts().transport.period()
+    }
+
     fn name_of(&self, node: NodeId) -> Option<Name> {
         self.switchboard.parts().membership.name_of(node)
     }

@@ -10,12 +10,14 @@ use std::task::Waker;
 use bytes::Bytes;
 use tidewell_model::load::Versioned;
 use tidewell_model::watch::Target;
-use tidewell_model::{ApiError, DocId, ErrorCode, Seq, Tenant, limits, mark};
+use tidewell_model::{ApiError, DocId, ErrorCode, Json, Seq, Tenant, limits, mark};
 
 use super::goals::Goals;
 use crate::shown_doc::{Disclosure, ShownDoc};
 
 const ENTRY_BYTES: usize = 96;
+/// What a document's text usually has beside its id and its value.
+const FIELDS_BYTES: usize = 40;
 const TARGET_BYTES: usize = 176;
 
 pub type ReaderId = u64;
@@ -48,8 +50,10 @@ impl DocText {
 impl Entry {
     pub fn new(id: &DocId, doc: Option<&Versioned>) -> Self {
         let render = |disclosure| -> Bytes {
-            let text =
-                serde_json::to_vec(&ShownDoc::new(id, doc, disclosure)).expect("a document is plain JSON");
+            let value = doc.and_then(|doc| doc.value.as_ref().ok());
+            let mut text = Vec::with_capacity(FIELDS_BYTES + id.len() + value.map_or(0, Json::byte_len));
+            serde_json::to_writer(&mut text, &ShownDoc::new(id, doc, disclosure))
+                .expect("a document is plain JSON");
             text.into_boxed_slice().into()
         };
         let brief = doc.filter(|doc| doc.value.is_err()).map(|_| Box::new(render(Disclosure::Code)));

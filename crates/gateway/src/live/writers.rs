@@ -3,6 +3,9 @@
 //! A connection is one future, which its own task polls. If a push wakes it, it joins that space's line instead, and a
 //! writer polls it. So nothing is handed over, a post on a connection that stands in a line is served at once, and
 //! all its updates share a write. The lines take turns.
+//!
+//! Every commit of every node has pushes for a busy node, and waking for each costs more than the pushes do. So while they come in
+//! quick succession, the first writer rests between its rounds. See `journal/watchers-rounds.md`.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -12,6 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
 
 use futures_util::future::BoxFuture;
 use futures_util::task::AtomicWaker;
@@ -19,10 +23,14 @@ use parking_lot::{Condvar, Mutex};
 use tidewell_model::HashMap;
 use tokio::runtime::Handle;
 
+use crate::Backend;
+
 /// Connections of one line, before the next line gets a turn.
 const TURN: usize = 16;
 /// A connection that still has work after so many polls goes on in its own task.
 const POLLS: usize = 16;
+const TICKS_PER_ROUND: u32 = 2;
+const LONGEST_ROUND: Duration = Duration::from_millis(6);
 
 /// Tells spaces apart. Two that have the same only share a line.
 pub type Cause = u64;
@@ -146,6 +154,32 @@ impl Lines {
     }
 }
 
+/// When the first writer rests. The first push after a lull is served at once.
+struct Rounds {
+    began_at: Instant,
+    /// It followed the one before so closely that a rest would have spared a waking.
+    is_hurried: bool,
+}
+
+impl Rounds {
+    fn length(period: Duration) -> Duration {
+        LONGEST_ROUND.min(TICKS_PER_ROUND * period)
+    }
+
+    fn rest(&self, now: Instant, period: Duration) -> Duration {
+        if self.is_hurried {
+            (self.began_at + Self::length(period)).saturating_duration_since(now)
+        } else {
+            Duration::ZERO
+        }
+    }
+
+    /// It has had nothing to do for `waited`, apart from its rest.
+    fn begin(&mut self, now: Instant, waited: Duration, period: Duration) {
+        *self = Self { began_at: now, is_hurried: waited < Self::length(period) / 2 };
+    }
+}
+
 struct Work {
     lines: Mutex<Lines>,
     is_piling_up: Condvar,
@@ -155,7 +189,7 @@ struct Work {
 
 impl Work {
     /// The first writer also runs the upkeep, and calls the others only for more than a few turns' work.
-    fn lead(&self, upkeep: impl Future<Output = ()>) {
+    fn lead(&self, upkeep: impl Future<Output = ()>, backend: &dyn Backend) {
         let mut upkeep = pin!(upkeep);
         let mut next_turn = |context: &mut Context<'_>| {
             self.leader.register(context.waker());
@@ -170,7 +204,16 @@ impl Work {
                 turn => Poll::Ready(turn),
             }
         };
-        self.write(|| self.runtime.block_on(poll_fn(&mut next_turn)));
+        let mut rounds = Rounds { began_at: Instant::now(), is_hurried: false };
+        self.write(|| {
+            if self.lines.lock().waiting > 0 {
+                return self.runtime.block_on(poll_fn(&mut next_turn));
+            }
+            std::thread::sleep(rounds.rest(Instant::now(), backend.period()));
+            let (rested_at, turn) = (Instant::now(), self.runtime.block_on(poll_fn(&mut next_turn)));
+            rounds.begin(Instant::now(), rested_at.elapsed(), backend.period());
+            turn
+        });
     }
 
     fn help(&self) {
@@ -198,7 +241,7 @@ pub struct Writers(Arc<Work>, Vec<JoinHandle<()>>);
 
 impl Writers {
     /// As many as the current runtime has threads, and at least two, so that a stream of pushes cannot stop the writing.
-    pub fn start(upkeep: impl Future<Output = ()> + Send + 'static) -> Self {
+    pub fn start(upkeep: impl Future<Output = ()> + Send + 'static, backend: Arc<dyn Backend>) -> Self {
         let runtime = Handle::current();
         let count = runtime.metrics().num_workers().max(2);
         let work = Arc::new(Work {
@@ -209,8 +252,8 @@ impl Writers {
         });
         let mut upkeep = Some(upkeep);
         let start = |_| {
-            let (work, upkeep) = (work.clone(), upkeep.take());
-            let run = move || upkeep.map_or_else(|| work.help(), |upkeep| work.lead(upkeep));
+            let (work, upkeep, backend) = (work.clone(), upkeep.take(), backend.clone());
+            let run = move || upkeep.map_or_else(|| work.help(), |upkeep| work.lead(upkeep, &*backend));
             std::thread::Builder::new().name("watchers".into()).spawn(run).expect("a thread can be started")
         };
         let threads = (0..count).map(start).collect();
@@ -245,6 +288,18 @@ mod tests {
             Connection::new(Box::pin(poll_fn(move |_| own.upgrade().unwrap().poll())), woken.clone().into())
         });
         assert!(connection.poll().is_pending() && woken.0.load(Ordering::Relaxed));
+    }
+
+    #[test]
+    fn a_writer_rests_only_on_a_ticking_node_and_while_pushes_follow_each_other_closely() {
+        let (now, millis) = (Instant::now(), Duration::from_millis);
+        let rest = |waited, worked, period| {
+            let mut rounds = Rounds { began_at: now, is_hurried: false };
+            rounds.begin(now, millis(waited), millis(period));
+            rounds.rest(now + millis(worked), millis(period)).as_millis()
+        };
+        assert_eq!([rest(0, 1, 2), rest(0, 1, 15), rest(0, 9, 15)], [3, 5, 0]);
+        assert_eq!([rest(0, 0, 0), rest(50, 0, 3)], [0, 0]);
     }
 
     #[test]
