@@ -216,7 +216,12 @@ impl Calls {
         {
             lane.busy.notify_one();
         }
-        async { answered.await.unwrap_or_else(|_| Err(unavailable("the node is stopping"))) }
+        // Or a connection that has many answers would poll most of them in vain, to find its task's budget used up.
+        async {
+            tokio::task::unconstrained(answered)
+                .await
+                .unwrap_or_else(|_| Err(unavailable("the node is stopping")))
+        }
     }
 
     /// The URL of the space's leader, if that is another node.

@@ -33,7 +33,9 @@ use futures_util::future::join3;
 use futures_util::{FutureExt, Stream, StreamExt};
 use prometheus_client::registry::Registry;
 use tidewell_model::cluster::MapChange;
+use tidewell_model::event::EventStatus;
 use tidewell_model::message::CallId;
+use tidewell_model::prefetch::prefetch;
 use tidewell_model::request::{Refusal, Response};
 use tidewell_model::routing::Route;
 use tidewell_model::subscription::Results;
@@ -172,7 +174,13 @@ impl Gateway {
                 self.calls.reissue(id, |issued| self.tokens.issuers.renewed(issued));
                 self.calls.on_reply(id, result)
             }
-            result => self.calls.on_reply(id, result),
+            result => {
+                // A lane has written it, and its connection will soon show it.
+                if let Ok(Response::Event(EventStatus { finished: Some((Ok(value), _)), .. })) = &result {
+                    prefetch(value.as_bytes());
+                }
+                self.calls.on_reply(id, result)
+            }
         }
     }
 

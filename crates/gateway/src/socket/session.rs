@@ -1,6 +1,7 @@
 //! One WebSocket's token, requests and watches.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -11,6 +12,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use hyper::StatusCode;
 use tidewell_model::message::Issued;
+use tidewell_model::prefetch::prefetch;
 use tidewell_model::request::QueryCall;
 use tidewell_model::watch::Target;
 use tidewell_model::{ApiError, ErrorCode, Name, Tenant, Text};
@@ -34,9 +36,24 @@ const ARRAY_BYTES: usize = 32 * 1024;
 /// About so many ids and prefixes are checked against a new token before other connections get their turn.
 const TARGETS_IN_A_TURN: usize = 2_000;
 
+struct Task<'a, T> {
+    id: u64,
+    future: BoxFuture<'a, T>,
+}
+
+impl<T> Future for Task<'_, T> {
+    type Output = (u64, T);
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<(u64, T)> {
+        // It has waited for a commit, and left the processor's caches meanwhile.
+        prefetch(&*self.future);
+        self.future.poll_unpin(context).map(|output| (self.id, output))
+    }
+}
+
 /// Futures that each have an id, by which they can be stopped.
 struct Running<'a, T, Note> {
-    futures: FuturesUnordered<Abortable<BoxFuture<'a, (u64, T)>>>,
+    futures: FuturesUnordered<Abortable<Task<'a, T>>>,
     by_id: BTreeMap<u64, (AbortHandle, Note)>,
 }
 
@@ -45,8 +62,10 @@ impl<'a, T: 'a, Note> Running<'a, T, Note> {
         Self { futures: FuturesUnordered::new(), by_id: BTreeMap::new() }
     }
 
+    /// Inlined, so that the future is made in its box.
+    #[inline(always)]
     fn start(&mut self, id: u64, note: Note, future: impl Future<Output = T> + Send + 'a) {
-        let (future, handle) = abortable(future.map(move |output| (id, output)).boxed());
+        let (future, handle) = abortable(Task { id, future: Box::pin(future) });
         self.futures.push(future);
         self.by_id.insert(id, (handle, note));
     }
