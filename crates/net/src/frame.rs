@@ -13,7 +13,7 @@ pub const FULL_BYTES: usize = 256 * 1024;
 /// Room for a busy node's usual write, so that it is seldom copied to grow.
 const FIRST_BYTES: usize = 8 * 1024;
 /// How far a reader allocates ahead of what has arrived.
-const READ_AHEAD_BYTES: usize = 64 * 1024;
+const READ_AHEAD_BYTES: usize = 2 * FULL_BYTES;
 const ANSWER: u32 = 1 << 31;
 const PART: u32 = 0x7f << 24;
 const FOLLOWS: u32 = 1 << 23;

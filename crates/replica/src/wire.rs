@@ -10,7 +10,7 @@ use bytes::{Buf, BufMut, Bytes};
 use postcard::Error::DeserializeBadEncoding;
 use serde::{Deserialize, Serialize};
 use tidewell_model::storage::HashRange;
-use tidewell_model::wire::understood;
+use tidewell_model::wire::{append, understood};
 use tidewell_model::{BootId, NodeId, ShardId, UnixMs};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -335,6 +335,11 @@ impl Append {
 }
 
 impl Message {
+    pub fn entry_bytes(&self) -> usize {
+        let Self::Raft { message: RaftMessage::Append(append), .. } = self else { return 0 };
+        append.entries.iter().map(|entry| entry.data.len()).sum()
+    }
+
     pub fn starts(&self) -> &[(NodeId, Latest)] {
         match self {
             Self::Answer(answer) => &answer.starts,
@@ -382,14 +387,7 @@ pub fn is_sign_of_life(envelope: &[u8]) -> bool {
 }
 
 pub(crate) fn encode(group: ShardId, message: &Message, envelope: &mut Vec<u8>) {
-    if let Message::Raft { message: RaftMessage::Append(append), .. } = message {
-        // An envelope that fitted exactly would be copied whole for the next message.
-        let bytes: usize = append.entries.iter().map(|entry| entry.data.len()).sum();
-        if envelope.capacity() - envelope.len() < bytes {
-            envelope.reserve(2 * bytes);
-        }
-    }
-    postcard::to_io(&(group, message), envelope).expect("encoding into memory");
+    append(envelope, &(group, message));
 }
 
 /// The header and the well-formed messages. Whatever follows a malformed one is dropped.

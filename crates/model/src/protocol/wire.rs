@@ -219,7 +219,7 @@ pub fn encode(message: &Message, frame: &mut Vec<u8>) {
             frame.reserve(envelope.len() + envelope.len() / 2);
             frame.extend_from_slice(envelope);
         }
-        _ => _ = postcard::to_io(message, &mut *frame).expect("messages encode into memory"),
+        _ => append(frame, message),
     }
     // The transport drops a message long before it is too long for this.
     let length = u32::try_from(frame.len() - body_start).unwrap_or(u32::MAX);
