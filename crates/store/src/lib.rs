@@ -15,6 +15,7 @@
 #![cfg(not(all(test, feature = "next")))]
 
 mod admission;
+mod by_space;
 mod change_log;
 mod context;
 mod courier;

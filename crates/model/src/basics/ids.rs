@@ -115,6 +115,13 @@ impl Name {
     }
 }
 
+impl From<Name> for Text {
+    #[inline]
+    fn from(name: Name) -> Self {
+        name.0
+    }
+}
+
 /// See [`Name::space_hash`].
 #[inline]
 pub fn hash_of_name(space: &str) -> SpaceHash {

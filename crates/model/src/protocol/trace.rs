@@ -187,7 +187,7 @@ impl Step {
         at: UnixMs,
         fact: Fact,
     ) -> Self {
-        let cause = ShortCause::new(cause.clone(), id.origin());
+        let cause = ShortCause::new(cause, id.origin());
         Self { id, cause, tenant, program, stream, at, fact }
     }
 
@@ -199,14 +199,14 @@ impl Step {
     pub fn judged_at(&self) -> UnixMs {
         self.at + if let Fact::Ran(run) = &self.fact { run.judged_after } else { 0 }
     }
+}
 
-    /// The [`tag_of`] its chain's first event.
-    fn tag(&self) -> u32 {
-        match (&self.cause, self.id.origin()) {
-            (ShortCause::Sender(seq), Some((_, leadership))) => tag(*seq, leadership),
-            (ShortCause::Whole(cause), _) => tag_of(cause.root(&self.id)),
-            _ => tag_of(&self.id),
-        }
+/// The [`tag_of`] the first event of a step's chain.
+fn tag_of_chain(id: &EventId, cause: &ShortCause) -> u32 {
+    match (cause, id.origin()) {
+        (ShortCause::Sender(seq), Some((_, leadership))) => tag(*seq, leadership),
+        (ShortCause::Whole(cause), _) => tag_of(cause.root(id)),
+        _ => tag_of(id),
     }
 }
 
@@ -235,13 +235,36 @@ impl Notes {
     const SLOW: Millis = 250;
 
     pub fn push(&mut self, note: &Note) {
-        let (start, mut tag) = (self.bytes.len(), TAG_OF_LINES);
-        if let Note::Step(step) | Note::Spoilt(step) = note {
-            tag = step.tag();
-            if let Fact::Ran(Run { judged_after: took @ Self::SLOW.., .. }) = step.fact {
-                self.slowest = self.slowest.take().max(Some(Box::new((took, step.id.clone()))));
-            }
+        let (Note::Step(step) | Note::Spoilt(step)) = note else {
+            return self.push_encoded(TAG_OF_LINES, note);
+        };
+        self.note_pace(&step.id, &step.fact);
+        self.push_encoded(tag_of_chain(&step.id, &step.cause), note);
+    }
+
+    /// The same for a [`Step`], which it need not build. Every event has one.
+    pub fn push_step(
+        &mut self,
+        (id, cause): (&EventId, &Cause),
+        tenant: Tenant,
+        (program, stream): (&Name, &str),
+        at: UnixMs,
+        fact: &Fact,
+    ) {
+        const STEP: u8 = 0;
+        let cause = &ShortCause::new(cause, id.origin());
+        self.note_pace(id, fact);
+        self.push_encoded(tag_of_chain(id, cause), &(STEP, id, cause, tenant, program, stream, at, fact));
+    }
+
+    fn note_pace(&mut self, id: &EventId, fact: &Fact) {
+        if let Fact::Ran(Run { judged_after: took @ Self::SLOW.., .. }) = *fact {
+            self.slowest = self.slowest.take().max(Some(Box::new((took, id.clone()))));
         }
+    }
+
+    fn push_encoded(&mut self, tag: u32, note: &impl Serialize) {
+        let start = self.bytes.len();
         self.bytes.extend_from_slice(&u64::from(tag).to_le_bytes());
         crate::wire::append(&mut self.bytes, note);
         let length = (self.bytes.len() - start - HEAD_BYTES) as u32;
@@ -264,9 +287,9 @@ impl Notes {
         (self.count, self.slowest) = (0, None);
     }
 
-    /// Leaves room for as many again.
+    /// Leaves room for twice as many.
     pub fn take(&mut self) -> Self {
-        let bytes = Vec::with_capacity(self.bytes.len().min(16 << 10));
+        let bytes = Vec::with_capacity((2 * self.bytes.len()).clamp(1 << 10, 16 << 10));
         std::mem::replace(self, Self { bytes, ..Self::default() })
     }
 
@@ -308,4 +331,28 @@ pub struct Noted {
     /// When it had ended, and committed.
     pub at: UnixMs,
     pub step: Step,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_step_that_is_not_built_is_noted_as_one_that_is() {
+        let run = Run { kind: Kind::Send, attempt: 2, judged_after: 300, spent: None, error: None };
+        let (id, program): (EventId, Name) = ("a~b~7-0000000001".parse().unwrap(), "p".parse().unwrap());
+        let sender = ShortCause::Sender(5).whole(id.origin());
+        for cause in [Cause::NONE, sender.clone(), sender.by(Some("u".into()))] {
+            let (fact, [mut built, mut borrowed]) = (Fact::Ran(run.clone()), <[Notes; 2]>::default());
+            borrowed.push_step((&id, &cause), 200, (&program, "s"), 9, &fact);
+            built.push(&Note::Step(Step::new(
+                (id.clone(), &cause),
+                200,
+                (program.clone(), "s".into()),
+                9,
+                fact,
+            )));
+            assert_eq!(borrowed, built);
+        }
+    }
 }

@@ -52,7 +52,7 @@ impl EventId {
 }
 
 impl ShortCause {
-    pub fn new(cause: Cause, origin: Origin<'_>) -> Self {
+    pub fn new(cause: &Cause, origin: Origin<'_>) -> Self {
         match cause.0.as_deref() {
             None => Self::None,
             Some(Known {
@@ -61,7 +61,7 @@ impl ShortCause {
                 user: None,
                 traceparent: None,
             }) if origin == Some((space, *leadership)) => Self::Sender(*seq),
-            Some(_) => Self::Whole(cause),
+            Some(_) => Self::Whole(cause.clone()),
         }
     }
 

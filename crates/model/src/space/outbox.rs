@@ -129,7 +129,7 @@ impl OutboxRow {
 
     /// Goes in place of a row that is to be set aside. It is never stored.
     pub fn filler(number: u64) -> Self {
-        let (leadership, cause) = (Leadership::FILLER, ShortCause::new(crate::Cause::NONE, None));
+        let (leadership, cause) = (Leadership::FILLER, ShortCause::None);
         Self {
             place: RowPlace { number, leadership },
             previous: leadership,

@@ -11,7 +11,7 @@ use tidewell_model::cluster::MapChange;
 use tidewell_model::load::Versioned;
 use tidewell_model::message::{CallId, ReadJob};
 use tidewell_model::near::{IfQuick, Snapshot, Standpoint};
-use tidewell_model::request::Request;
+use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::routing::Route;
 use tidewell_model::settings::Settings;
 use tidewell_model::storage::{HashRange, View};
@@ -27,6 +27,7 @@ use tidewell_store::{
 
 use super::delegation::{Item, LaneReadings, Layer, News, Proposal, Report, Session};
 use super::led_shard::{LedShard, Surroundings};
+use super::led_shards::LedShards;
 use super::lobby::Lobby;
 use super::succession::WINDING_DOWN;
 use super::tick::Cadence;
@@ -57,6 +58,8 @@ pub struct Config {
 /// A load, with its space as the leader saw it, pending writes included.
 pub type Load<S> = (Frozen<Arc<S>>, ReadJob);
 
+type Answer = Result<Response, Refusal>;
+
 /// A session whose rows this lane could not read as it began. The error may pass, and no other copy may be able to lead.
 struct Unopened {
     session: Session,
@@ -68,8 +71,7 @@ struct Unopened {
 pub struct Leaders<S> {
     config: tidewell_store::Config,
     around: Surroundings<S>,
-    /// By their first hashes.
-    led: BTreeMap<SpaceHash, LedShard>,
+    led: LedShards,
     unopened: Vec<Unopened>,
     /// When each store last warned of its disk.
     nearly_full_at: BTreeMap<NodeId, Millis>,
@@ -91,15 +93,6 @@ pub struct Leaders<S> {
     pub(super) reports: Vec<Report>,
 }
 
-fn serving(led: &mut BTreeMap<SpaceHash, LedShard>, hash: SpaceHash) -> Option<&mut LedShard> {
-    led.range_mut(..=hash).next_back().map(|(_, led)| led).filter(|led| led.route.range.contains(hash))
-}
-
-fn is_congested(led: &BTreeMap<SpaceHash, LedShard>, hash: SpaceHash, pending_bytes: usize) -> bool {
-    let shard = led.range(..=hash).next_back().map(|(_, led)| led);
-    shard.is_some_and(|led| led.route.range.contains(hash) && led.is_congested(pending_bytes))
-}
-
 impl<S: View> Leaders<S> {
     pub fn new(Config { boot, machine, shard, pending_bytes }: Config) -> Self {
         let (lane, executors) = (shard.lane.index, Executors::new(shard.node, machine));
@@ -116,7 +109,7 @@ impl<S: View> Leaders<S> {
                 packer,
                 proposals,
             },
-            led: BTreeMap::new(),
+            led: LedShards::default(),
             unopened: Vec::new(),
             nearly_full_at: BTreeMap::new(),
             lobby: Lobby::default(),
@@ -147,11 +140,11 @@ impl<S: View> Leaders<S> {
         self.courier.on_map(change);
         if let Some(version) = change.cluster_version {
             self.cluster_version = version.max(Versions::OF_THIS_RELEASE.oldest);
-            self.led.values_mut().for_each(|led| led.raise_version(&mut self.around, version));
+            self.led.iter_mut().for_each(|led| led.raise_version(&mut self.around, version));
         }
         if let Some(settings) = &change.settings {
             self.settings = settings.clone();
-            self.led.values_mut().for_each(|led| led.take_settings(&mut self.around, settings));
+            self.led.iter_mut().for_each(|led| led.take_settings(&mut self.around, settings));
         }
     }
 
@@ -207,13 +200,13 @@ impl<S: View> Leaders<S> {
                     }
                 }
                 Item::Split(session, at) => {
-                    for led in self.led.values_mut().filter(|led| led.session == session) {
+                    for led in self.led.iter_mut().filter(|led| led.session == session) {
                         led.run(&mut self.around, |rules, context| rules.save_age(context, at));
                         led.rules.expect_split();
                     }
                 }
                 Item::Route(route) => {
-                    let led = self.led.get_mut(&route.range.first).filter(|it| it.route.range == route.range);
+                    let led = self.led.serving(route.range.first).filter(|it| it.route.range == route.range);
                     led.into_iter().for_each(|led| led.route = route.clone());
                     let unopened = self.unopened.iter_mut().filter(|it| it.route.range == route.range);
                     unopened.for_each(|it| it.route = route.clone());
@@ -223,12 +216,12 @@ impl<S: View> Leaders<S> {
                 }
                 Item::SpaceBytes(bytes) => {
                     self.config.space_bytes = bytes;
-                    self.led.values_mut().for_each(|led| led.rules.set_space_bytes(bytes));
+                    self.led.iter_mut().for_each(|led| led.rules.set_space_bytes(bytes));
                 }
                 Item::NearlyFull(store) => {
                     let now = self.around.now.mono;
                     self.nearly_full_at.insert(store, now);
-                    let concerned = self.led.values_mut().filter(|led| led.route.replicas.contains(&store));
+                    let concerned = self.led.iter_mut().filter(|led| led.route.replicas.contains(&store));
                     concerned.for_each(|led| led.rules.on_nearly_full_disk(now));
                 }
                 Item::Room(store, room) => {
@@ -245,8 +238,7 @@ impl<S: View> Leaders<S> {
                 Item::Http(done) => self.on_http(*done),
             }
         }
-        for led in self.led.values_mut().filter(|it| it.is_winding_down && !it.rules.has_attempts_under_way())
-        {
+        for led in self.led.iter_mut().filter(|it| it.is_winding_down && !it.rules.has_attempts_under_way()) {
             led.is_winding_down = false;
             self.reports.push(Report::WoundDown(led.session));
         }
@@ -254,13 +246,13 @@ impl<S: View> Leaders<S> {
 
     /// If the shard has another leader by now, that one makes the request again.
     fn on_http(&mut self, news: HttpNews) {
-        if let Some(led) = serving(&mut self.led, news.space().space_hash()) {
+        if let Some(led) = self.led.serving(news.space().space_hash()) {
             led.run(&mut self.around, |rules, context| rules.on_http(context, news));
         }
     }
 
     fn of(&mut self, session: Session) -> Option<&mut LedShard> {
-        self.led.values_mut().find(|led| led.session == session)
+        self.led.iter_mut().find(|led| led.session == session)
     }
 
     fn begin(&mut self, session: Session, route: Route, age_clock: AgeClock) {
@@ -277,8 +269,7 @@ impl<S: View> Leaders<S> {
                 led.raise_version(&mut self.around, self.cluster_version);
                 led.take_settings(&mut self.around, &self.settings);
                 led.run(&mut self.around, Shard::end_inherited_leases);
-                let earlier = self.led.insert(led.route.range.first, led);
-                assert!(earlier.is_none(), "a shard's session begins before its last has ended");
+                self.led.add(led);
             }
             Err(CannotLead::Disk(error)) => {
                 self.reports.push(Report::ReadError(route.range.first, error));
@@ -314,9 +305,7 @@ impl<S: View> Leaders<S> {
         }
         self.pass_on_outputs();
         self.attend_to_courier();
-        let Some((_, mut led)) = self.led.extract_if(.., |_, led| led.session == session).next() else {
-            return;
-        };
+        let Some(mut led) = self.led.remove(session) else { return };
         self.courier.abandon(led.route.range);
         led.close_edits(&mut self.around);
         led.rules.answer_waiters(&mut led.out);
@@ -335,10 +324,10 @@ impl<S: View> Leaders<S> {
                 self.lobby.hold(from, message)
             }
             Message::Call { id, space, request, issued } => {
-                let is_congested = is_congested(&self.led, space.space_hash(), self.around.pending_bytes);
+                let is_congested = self.led.is_congested(space.space_hash(), self.around.pending_bytes);
                 let mut seems_forged = false;
                 if let Request::Hook(delivery) = &request
-                    && let Some(led) = serving(&mut self.led, space.space_hash())
+                    && let Some(led) = self.led.serving(space.space_hash())
                 {
                     led.run(&mut self.around, |rules, context| {
                         seems_forged = rules.seems_forged(context, &space, delivery)
@@ -348,7 +337,9 @@ impl<S: View> Leaders<S> {
                     .around
                     .admission
                     .offer(Arrival { from, id, space, request, issued, seems_forged }, is_congested);
-                call.into_iter().for_each(|call| self.take_in(call));
+                if let Some(call) = call {
+                    self.take_in(call);
+                }
             }
             Message::ClearFaults { hash, .. }
             | Message::Cut { hash, .. }
@@ -364,16 +355,19 @@ impl<S: View> Leaders<S> {
 
     fn take_in(&mut self, call: Arrival) {
         let hash = call.space.space_hash();
+        if let Some(led) = self.led.serving(hash) {
+            return led.run(&mut self.around, |rules, context| rules.take_call(context, call));
+        }
         let Arrival { from, id, space, request, issued, .. } = call;
         self.pass_to_shard(hash, from, Message::Call { id, space, request, issued });
     }
 
     fn must_wait(&mut self, hash: SpaceHash) -> bool {
-        self.lobby.has_place_for(hash) && serving(&mut self.led, hash).is_none()
+        self.lobby.has_place_for(hash) && self.led.serving(hash).is_none()
     }
 
     fn pass_to_shard(&mut self, hash: SpaceHash, from: NodeId, message: Message) {
-        match (serving(&mut self.led, hash), message) {
+        match (self.led.serving(hash), message) {
             (Some(led), message) => {
                 led.run(&mut self.around, |rules, context| rules.handle(context, from, message))
             }
@@ -397,7 +391,7 @@ impl<S: View> Leaders<S> {
 
     /// Whether the leader can handle the call without waiting for its disk, as far as it can tell.
     pub(super) fn has_rows_for(&mut self, if_quick: &IfQuick, space: &Name, request: &Request) -> bool {
-        let led = serving(&mut self.led, space.space_hash()).zip(self.around.applied.as_deref());
+        let led = self.led.serving(space.space_hash()).zip(self.around.applied.as_deref());
         led.is_none_or(|(led, applied)| led.has_rows_for(applied, if_quick, space, request))
     }
 
@@ -410,40 +404,41 @@ impl<S: View> Leaders<S> {
     }
 
     pub(super) fn load_at_once(&mut self, at: Standpoint<'_>, id: &DocId) -> Option<Option<Versioned>> {
-        serving(&mut self.led, at.space.space_hash())?.load_at_once(self.around.applied.as_deref()?, at, id)
+        self.led.serving(at.space.space_hash())?.load_at_once(self.around.applied.as_deref()?, at, id)
     }
 
     pub(super) fn snapshot(&mut self, at: Standpoint<'_>) -> Option<Arc<dyn Snapshot>>
     where
         S: Send + Sync + 'static,
     {
-        let led = serving(&mut self.led, at.space.space_hash())?;
+        let led = self.led.serving(at.space.space_hash())?;
         led.rules.snapshot(led.pending.freeze(at.space.space_hash(), self.around.applied.clone()?), at)
     }
 
-    /// Takes a wave from this lane's executor, unless it must wait its turn. Gives what need not wait for its commit.
+    /// Takes a wave from this lane's executor, unless it must wait its turn. Gives the answer, and what need not wait for
+    /// the wave's commit.
     pub(super) fn judge_at_once(
         &mut self,
         id: CallId,
         space: &Name,
         wave: &Arc<Wave>,
-    ) -> Option<&mut Vec<Action>> {
-        let (led, request) = (serving(&mut self.led, space.space_hash())?, Request::Wave(wave.clone()));
+    ) -> Option<(Option<Answer>, &mut Vec<Action>)> {
+        let (led, request) = (self.led.serving(space.space_hash())?, Request::Wave(wave.clone()));
         let must_wait = led.is_congested(self.around.pending_bytes) || !Admission::is_light(&request);
         if must_wait || wave.epoch.leadership != led.session.leadership {
             return None;
         }
-        let call = Message::Call { id, space: space.clone(), request, issued: None };
-        led.run(&mut self.around, |rules, context| rules.handle(context, self.config.node, call));
-        Some(&mut led.out.immediate)
+        let mut answer = None;
+        led.run(&mut self.around, |rules, context| answer = rules.judge(context, id, space, request));
+        Some((answer, &mut led.out.immediate))
     }
 
     pub(super) fn immediate_of(&mut self, space: &Name) -> Option<&mut Vec<Action>> {
-        serving(&mut self.led, space.space_hash()).map(|led| &mut led.out.immediate)
+        self.led.serving(space.space_hash()).map(|led| &mut led.out.immediate)
     }
 
     pub(super) fn close_edits(&mut self) {
-        self.led.values_mut().for_each(|led| led.close_edits(&mut self.around));
+        self.led.iter_mut().for_each(|led| led.close_edits(&mut self.around));
     }
 
     pub(super) fn tick(&mut self) {
@@ -462,10 +457,9 @@ impl<S: View> Leaders<S> {
         });
         let cache_bytes = self.config.cache_bytes / self.led.len().max(1);
         // They share the lane's spare time, so each is first in its turn.
-        let mut shards = Vec::from_iter(self.led.values_mut());
-        self.first_to_tick = (self.first_to_tick + 1) % shards.len().max(1);
-        shards.rotate_left(self.first_to_tick);
-        for led in shards {
+        self.first_to_tick = (self.first_to_tick + 1) % self.led.len().max(1);
+        let (last, first) = self.led.split_at_mut(self.first_to_tick);
+        for led in first.iter_mut().chain(last) {
             led.rules.set_cache_bytes(cache_bytes);
             led.run(&mut self.around, Shard::tick);
         }
@@ -476,7 +470,7 @@ impl<S: View> Leaders<S> {
                 let timer_wait = led.rules.timer_wait(self.around.now);
                 (led.session.group, Stats { strained_spaces, timer_wait, ..led.rules.stats() })
             };
-            let shards = Vec::from_iter(self.led.values().map(stats));
+            let shards = Vec::from_iter(self.led.iter().map(stats));
             let counters = shards.iter().fold(self.past_counters, |sum, (_, stats)| sum + stats.counters);
             self.reports.push(Report::Readings(self.around.lane, LaneReadings { shards, counters }));
         }
@@ -486,7 +480,7 @@ impl<S: View> Leaders<S> {
     }
 
     fn tell_usual_rates(&mut self, now: Millis) {
-        for led in self.led.values() {
+        for led in self.led.iter() {
             let Some(spaces) = self.around.admission.usual_in_a_surge(led.route.range) else { return };
             self.tells_usual_at = now + TELLS_USUAL_EVERY;
             self.reports.extend((!spaces.is_empty()).then_some(Report::Usual(led.session, spaces)));
@@ -500,7 +494,7 @@ impl<S: View> Leaders<S> {
             if self.around.admission.is_empty() {
                 return;
             }
-            let next = self.around.admission.next(|hash| is_congested(&self.led, hash, pending_bytes));
+            let next = self.around.admission.next(|hash| self.led.is_congested(hash, pending_bytes));
             let Some(call) = next else { return };
             spaces.extend((!spaces.contains(&call.space)).then(|| call.space.clone()));
             self.take_in(call);
@@ -512,7 +506,7 @@ impl<S: View> Leaders<S> {
         if !self.around.admission.is_empty() {
             let pending_bytes = self.around.pending_bytes;
             while let Some(call) =
-                self.around.admission.next_due(|hash| is_congested(&self.led, hash, pending_bytes))
+                self.around.admission.next_due(|hash| self.led.is_congested(hash, pending_bytes))
             {
                 self.take_in(call);
             }
@@ -525,7 +519,7 @@ impl<S: View> Leaders<S> {
     }
 
     fn pass_on_outputs(&mut self) {
-        for led in self.led.values_mut() {
+        for led in self.led.iter_mut() {
             if led.out.immediate.iter().any(|action| matches!(action, Action::Read(_))) {
                 led.close_edits(&mut self.around);
             }
@@ -554,12 +548,11 @@ impl<S: View> Leaders<S> {
     fn attend_to_courier(&mut self) {
         let now = self.around.now.mono;
         for (delivery, acknowledgement) in self.courier.take_acknowledged(now) {
-            let led =
-                serving(&mut self.led, delivery.source.space_hash()).expect("calls end with their session");
+            let led = self.led.serving(delivery.source.space_hash()).expect("calls end with their session");
             led.rules.on_acknowledged(now, delivery, acknowledgement);
         }
         for (source, to, call) in self.courier.take_calls() {
-            let led = serving(&mut self.led, source).expect("calls end with their session");
+            let led = self.led.serving(source).expect("calls end with their session");
             led.out.held.push(Action::Send(to, call));
             if to != self.config.node && !self.addressees.contains(&to) {
                 self.addressees.push(to);
@@ -570,7 +563,8 @@ impl<S: View> Leaders<S> {
     /// Fresh effects wait for the seal, so that all of a tick's share their calls.
     fn send_effects(&mut self, is_sealing: bool) {
         self.attend_to_courier();
-        for led in self.led.values_mut() {
+        let now = self.around.now.mono;
+        for led in self.led.iter_mut().filter(|led| is_sealing || led.rules.has_backlog_of_effects(now)) {
             led.run(&mut self.around, |rules, context| {
                 rules.send_backlog(context, &mut self.courier);
                 if is_sealing {
@@ -583,7 +577,7 @@ impl<S: View> Leaders<S> {
 
     /// When it next hands something in, if it has something.
     pub(super) fn seals_at(&self) -> Option<Duration> {
-        self.led.values().any(|led| led.wants_tick(self.around.now.mono)).then_some(self.cadence.seals_at)
+        self.led.iter().any(|led| led.wants_tick(self.around.now.mono)).then_some(self.cadence.seals_at)
     }
 
     /// A round takes only so much new work, however many flushes it has.
@@ -593,7 +587,7 @@ impl<S: View> Leaders<S> {
         self.close_edits();
         if self.cadence.end_round(at, self.seals_at().is_some(), has_caught_up) {
             let now = self.around.now.mono;
-            let ready = self.led.values_mut().filter(|led| led.wants_tick(now));
+            let ready = self.led.iter_mut().filter(|led| led.wants_tick(now));
             ready.for_each(|led| led.propose(&mut self.around, false));
         }
         self.reports.extend(self.around.proposals.drain(..).map(Report::Proposal));
@@ -606,16 +600,16 @@ impl<S: View> Leaders<S> {
 
     pub(super) fn look_ahead(&mut self) -> Outlook {
         let mut outlook = Outlook::default();
-        for led in self.led.values_mut() {
+        for led in self.led.iter_mut() {
             led.run(&mut self.around, |rules, context| rules.look_ahead(context, &mut outlook));
         }
         outlook
     }
 
     pub(super) fn check_invariants(&mut self) {
-        let ranges = Vec::from_iter(self.led.values().map(|led| led.route.range));
+        let ranges = Vec::from_iter(self.led.iter().map(|led| led.route.range));
         assert!(ranges.is_sorted_by(|low, high| low.last < high.first), "no space has two leaders here");
-        for led in self.led.values_mut() {
+        for led in self.led.iter_mut() {
             led.check_invariants(self.around.applied.as_deref().expect("a session begins with news"));
         }
     }
@@ -635,7 +629,7 @@ impl<S: View> Leaders<S> {
         let rest = if is_settled
             && self.around.admission.is_empty()
             && calls_can_wait
-            && self.led.values().all(is_free)
+            && self.led.iter().all(is_free)
         {
             longest.max(TICK)
         } else {

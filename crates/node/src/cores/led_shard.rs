@@ -21,6 +21,8 @@ use super::disk_waits::is_in_memory;
 const MAX_LAYERS_IN_FLIGHT: usize = 8;
 /// Back-pressure sets in above this many held actions.
 const MAX_HELD: usize = 1 << 14;
+/// A layer starts with room for so many at most.
+const USUAL_HELD: usize = 16;
 
 /// What all of a lane's shards work with.
 pub(super) struct Surroundings<S> {
@@ -167,7 +169,8 @@ impl LedShard {
             ..=1 => self.pending.seal(number),
             _ => self.pending.seal_and_pack(number, &mut around.packer),
         };
-        let mut held = std::mem::take(&mut self.out.held);
+        let next = Vec::with_capacity((2 * self.out.held.len()).min(USUAL_HELD));
+        let mut held = std::mem::replace(&mut self.out.held, next);
         held.extend((self.out.notes.count > 0).then(|| Action::Keep(self.out.notes.take())));
         let is_awaited = self.pending.sealed_count() >= MAX_LAYERS_IN_FLIGHT / 2
             || !around.admission.is_empty()

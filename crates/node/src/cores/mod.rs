@@ -18,6 +18,7 @@ mod health;
 pub mod lane;
 pub mod leaders;
 mod led_shard;
+mod led_shards;
 mod lineage;
 mod lobby;
 pub mod near;

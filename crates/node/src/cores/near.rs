@@ -48,13 +48,19 @@ impl<S: View> NearLeaders<S> {
 
     /// Those of other spaces stay, since more may yet arrive for them.
     pub fn take_feeds(&self, me: NodeId, space: &Name, feeds: &mut Vec<Feed>) {
-        let is_its_own = |it: &mut Action| matches!(it, Action::Send(to, Message::Feed(feed)) if *to == me && feed.space == *space);
-        let mut leaders = self.leaders.borrow_mut();
-        for action in leaders.immediate_of(space).into_iter().flat_map(|all| all.extract_if(.., is_its_own)) {
+        if let Some(actions) = self.leaders.borrow_mut().immediate_of(space) {
+            self.move_feeds(actions, feeds, |to, feed| to == me && feed.space == *space);
+        }
+    }
+
+    fn move_feeds(&self, from: &mut Vec<Action>, into: &mut Vec<Feed>, pick: impl Fn(NodeId, &Feed) -> bool) {
+        let is_picked =
+            |it: &mut Action| matches!(it, Action::Send(to, Message::Feed(feed)) if pick(*to, feed));
+        for action in from.extract_if(.., is_picked) {
             let Action::Send(_, message) = action else { continue };
             self.tap.get().inspect(|tap| tap(&message));
             let Message::Feed(feed) = message else { continue };
-            feeds.push(feed);
+            into.push(feed);
         }
     }
 }
@@ -90,23 +96,13 @@ impl<S: View + Send + Sync + 'static> NearLeader for NearLeaders<S> {
                 issued: None,
             });
         }
-        let is_its_own = |action: &mut Action| match action {
-            Action::Send(_, Message::Feed(feed)) => {
-                feed.space == *space && feed.epoch == wave.epoch && !feed.nudge
-            }
-            Action::Send(_, Message::Reply { id: answered, .. }) => *answered == id,
-            _ => false,
-        };
-        let mut answer = None;
-        for action in self.leaders.borrow_mut().judge_at_once(id, space, wave)?.extract_if(.., is_its_own) {
-            let Action::Send(_, message) = action else { continue };
-            self.tap.get().inspect(|tap| tap(&message));
-            match message {
-                Message::Feed(feed) => feeds.push(feed),
-                Message::Reply { result, .. } => answer = result.ok(),
-                _ => {}
-            }
-        }
-        answer
+        let mut leaders = self.leaders.borrow_mut();
+        let (answer, actions) = leaders.judge_at_once(id, space, wave)?;
+        self.move_feeds(actions, feeds, |_, feed| {
+            feed.space == *space && feed.epoch == wave.epoch && !feed.nudge
+        });
+        let result = answer?;
+        self.tap.get().inspect(|tap| tap(&Message::Reply { id, result: result.clone() }));
+        result.ok()
     }
 }

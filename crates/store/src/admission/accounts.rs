@@ -5,12 +5,12 @@
 //! and not CPU time, since all runs take longer on a machine that others overload.
 
 use tidewell_model::request::Request;
-use tidewell_model::trail::Needed;
-use tidewell_model::{HashMap, Millis, Name, mark};
+use tidewell_model::{Millis, Name, mark};
 
 use super::queue::{Class, Entitlement};
 use super::window::Held;
 use super::{Finished, Micros};
+use crate::by_space::BySpace;
 
 /// The store's part of an event, of a row or kilobyte, and of turning to a space unasked.
 const EVENT_COST: Micros = 40;
@@ -117,7 +117,7 @@ impl Account {
 
 #[derive(Debug, Default)]
 pub struct Accounts {
-    by_space: HashMap<Name, Account>,
+    pub by_space: BySpace<Account>,
     now: Millis,
     /// It stands still while calls pile up.
     calm_clock: Millis,
@@ -134,27 +134,22 @@ impl Accounts {
         self.calm_clock += if is_calm { passed } else { 0 };
         if now >= self.sweep_at {
             self.sweep_at = now + FORGET_AFTER / 4;
-            self.by_space.retain(|_, account| now < account.seen_at + FORGET_AFTER);
-            self.unfinished = self.by_space.values().map(|account| account.unfinished).sum();
-            self.by_space.shrink_to(2 * self.by_space.len());
+            self.by_space.retain(|account| now < account.seen_at + FORGET_AFTER);
+            self.unfinished = self.by_space.iter().map(|(_, account)| account.unfinished).sum();
         }
-    }
-
-    pub fn leave_trail(&self, space: &Name) {
-        Needed::BySpace.get(&self.by_space, space);
     }
 
     pub fn of(&mut self, space: &Name) -> &mut Account {
         let (called_at, event_cost) = ((self.now, self.calm_clock), EVENT_COST + self.run_cost);
         let new = || Account { called_at, event_cost, timer_cost: EVENT_COST, ..Account::default() };
-        let account = self.by_space.entry(space.clone()).or_insert_with(new);
+        let account = self.by_space.get_or_add(space, new);
         account.seen_at = self.now;
         account
     }
 
     /// In any order.
     pub fn spaces(&self) -> impl Iterator<Item = &Name> {
-        self.by_space.keys()
+        self.by_space.iter().map(|(space, _)| space)
     }
 
     pub fn usual_of(&self, space: &Name) -> u32 {
@@ -168,6 +163,7 @@ impl Accounts {
     /// A call that `is_free` would get in whatever its class, and costs no credit.
     pub fn on_call(&mut self, space: &Name, weight: usize, is_free: bool) -> (Entitlement, &mut Account) {
         let clocks = (self.now, self.calm_clock);
+        self.by_space.look_up(space);
         let account = self.of(space);
         let last = std::mem::replace(&mut account.called_at, clocks);
         let passed = clocks.0.saturating_sub(last.0) as f32;

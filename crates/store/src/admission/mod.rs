@@ -26,7 +26,7 @@ use tidewell_model::request::Request;
 pub(crate) use tidewell_model::seniority::{RequestTag, Seniority};
 use tidewell_model::storage::HashRange;
 use tidewell_model::wave::Effort;
-use tidewell_model::{ApiError, Message, Millis, Name, NodeId, SpaceHash, mark};
+use tidewell_model::{ApiError, Message, Millis, Name, NodeId, SpaceHash, mark, trail};
 
 use self::accounts::Accounts;
 use self::backlogs::Backlogs;
@@ -37,6 +37,7 @@ use self::spare::Spare;
 use self::surge::Surge;
 use self::weight::weight_of;
 use self::window::WorkLimit;
+use crate::by_space::Hint;
 
 /// CPU time. That of runs is measured, and the store's own is estimated.
 type Micros = u64;
@@ -173,6 +174,7 @@ impl Admission {
             self.bulk.push(waiting, Entitlement::default(), 1.0);
             return None;
         }
+        trail::follow(&call.space);
         let is_free = self.is_empty() && self.surge.is_calm(now) && !self.window.is_full();
         let is_trusted = call.proof() == Proof::Token && self.surge.trusts(now, &call.space);
         let (claim, account) = self.accounts_for(&call).on_call(&call.space, weight, is_free);
@@ -204,8 +206,14 @@ impl Admission {
         may_go && self.window.has_room(class, account.held, cost + account.opening_cost(&call.request))
     }
 
-    pub(crate) fn leave_trail(&self, space: &Name) {
-        self.accounts.leave_trail(space);
+    /// The next calls will be about this space.
+    pub(crate) fn turn_to(&mut self, space: &Name, account: &mut Hint) {
+        self.accounts.by_space.turn_to(space, account);
+    }
+
+    /// For that space.
+    pub(crate) fn leave_trail(&self) {
+        self.accounts.by_space.leave_trail();
     }
 
     fn accounts_for(&mut self, call: &Arrival) -> &mut Accounts {

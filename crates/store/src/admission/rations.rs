@@ -87,6 +87,9 @@ impl Rations {
     }
 
     pub fn of(&self, stores: &[NodeId], now: Millis) -> Ration {
+        if self.grants.is_empty() {
+            return Ration::AMPLE;
+        }
         let grants =
             stores.iter().filter_map(|store| self.grants.get(store)).filter(|it| now < it.at + LASTS);
         let rations = grants.map(|&Grant { room, whole, debt, spent, .. }| {

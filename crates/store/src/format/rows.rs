@@ -657,7 +657,7 @@ impl Conclusion {
         id: &EventId,
         seq: Seq,
         user: Option<Text>,
-        cause: Cause,
+        cause: &Cause,
         (outcome, commit): (Outcome, Seq),
     ) -> Self {
         Self {

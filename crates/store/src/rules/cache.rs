@@ -22,13 +22,22 @@ use super::partners::Partners;
 use super::room::Books;
 use crate::format::rows::{Installed, OutboxEnds, Size};
 
-const PROGRAM_BYTES: usize = 384;
+const PROGRAM_BYTES: usize = 416;
+
+/// A program's row, and beside it all that most events need of that. So they touch none of its dozen lines of memory.
+#[derive(Debug)]
+struct CachedProgram {
+    row: Arc<Installed>,
+    /// The last of its streams that an event was found to be for.
+    stream: Option<Name>,
+    accepts_all_senders: bool,
+}
 
 #[derive(Debug, Default)]
 pub struct Cache {
     /// Some of the events that have rows.
     events: BTreeMap<Seq, Arc<Event>>,
-    programs: HashMap<Name, Arc<Installed>>,
+    programs: HashMap<Name, CachedProgram>,
     /// The size of those two.
     row_bytes: usize,
     pub(super) marks: Partners<Mark>,
@@ -101,9 +110,29 @@ impl Cache {
         self.events.keys().next().copied().filter(|_| self.events.len() as u64 == pending)
     }
 
-    pub(super) fn program(&self, name: &Name) -> Option<Arc<Installed>> {
+    fn cached_program(&self, name: &Name) -> Option<&CachedProgram> {
         trail::follow_program(name);
-        let row = Needed::ByProgram.get(&self.programs, name)?;
+        Needed::ByProgram.get(&self.programs, name)
+    }
+
+    /// True only if the program has the stream.
+    pub(super) fn knows_stream(&self, program: &Name, stream: &Name) -> bool {
+        self.cached_program(program).is_some_and(|it| it.stream.as_ref() == Some(stream))
+    }
+
+    /// True only if it also takes effects from everyone.
+    pub(super) fn knows_open_stream(&self, program: &Name, stream: &Name) -> bool {
+        self.cached_program(program)
+            .is_some_and(|it| it.accepts_all_senders && it.stream.as_ref() == Some(stream))
+    }
+
+    /// The program has it.
+    pub(super) fn note_stream(&mut self, program: &Name, stream: &Name) {
+        self.programs.get_mut(program).into_iter().for_each(|it| it.stream = Some(stream.clone()));
+    }
+
+    pub(super) fn program(&self, name: &Name) -> Option<Arc<Installed>> {
+        let row = &self.cached_program(name)?.row;
         Needed::ByProgram.note_shared(&**row);
         Needed::ByProgram.note(&*row.program.manifest.streams);
         Needed::ByProgram.note(&*row.program.accept_from);
@@ -112,11 +141,12 @@ impl Cache {
 
     pub(super) fn set_program(&mut self, name: &Name, row: Option<Arc<Installed>>, limit: usize) {
         if let Some(old) = self.programs.remove(name) {
-            self.row_bytes -= program_weight(&old);
+            self.row_bytes -= program_weight(&old.row);
         }
         if let Some(row) = row.filter(|_| self.row_bytes < limit) {
             self.row_bytes += program_weight(&row);
-            self.programs.insert(name.clone(), row);
+            let accepts_all_senders = row.program.accept_from.iter().any(|entry| entry == "*");
+            self.programs.insert(name.clone(), CachedProgram { row, stream: None, accepts_all_senders });
         }
     }
 }

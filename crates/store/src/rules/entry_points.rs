@@ -192,7 +192,7 @@ entry_points! {
         pub(super) fn fail_unqueued(event: Event, error: EventError) -> Result<()>;
         pub(super) fn report_loss(kind: &'static str) -> Result<()>;
         pub(super) fn write_receipt(
-            id: EventId, seq: Seq, user: Option<Text>, cause: Cause, finished: (Outcome, Seq)
+            id: EventId, seq: Seq, user: Option<Text>, cause: &Cause, finished: (Outcome, Seq)
         );
         pub(super) fn forget_outcome(id: &EventId) -> Result<()>;
         pub(super) fn begin_retry(id: &EventId, seq: Seq, user: Option<Text>, cause: Cause);
@@ -378,8 +378,8 @@ entry_points! {
         ) -> Result<()>;
         pub(super) fn defer_marker(program: &Name) -> Result<Option<Seq>>;
         pub(super) fn firings_of_commit(writes: &[(DocId, Option<Json>)]) -> Result<Firings>;
-        pub(super) fn firings_of_wave(wave: &Wave) -> Result<std::result::Result<Firings, Verdict>>;
-        pub(super) fn fire(firings: Firings) -> Result<()>;
+        pub(super) fn firings_of_wave(wave: &Wave, firings: &mut Firings) -> Result<Option<Verdict>>;
+        pub(super) fn fire(firings: &mut Firings) -> Result<()>;
         pub(super) fn bytes_by_trigger(changes: &[(DocId, u64)]) -> Result<Vec<(Name, u64)>>;
         pub(super) fn is_followed(id: &str) -> Result<bool>;
         pub(super) fn has_free_follower(id: &str) -> Result<bool>;
@@ -406,7 +406,7 @@ entry_points! {
         pub(super) fn remove_node(id: &DocId) -> Result<()>;
         pub(super) fn lags_of(wave: &Wave) -> Lags;
         pub(super) fn is_merged(id: &DocId, lags: &Lags) -> Result<bool>;
-        pub(super) fn remember_lags(wave: &Wave, lags: Lags) -> Result<()>;
+        pub(super) fn remember_lags(wave: &Wave, lags: &mut Lags) -> Result<()>;
         pub(super) fn note_write(id: &DocId, seq: Seq);
         pub(super) fn note_deploy(name: &Name, old: Option<&Manifest>, new: Option<&Manifest>);
         pub(super) fn start_or_stop_notes(wave: &Wave) -> Result<()>;

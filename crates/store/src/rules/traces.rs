@@ -19,14 +19,13 @@ impl<P> Edit<'_, P> {
         Step::new(subject, tenant, (address.0.clone(), address.1.into()), at, fact)
     }
 
-    fn note_step(&mut self, subject: (EventId, &Cause), address: (&Name, &str), at: UnixMs, fact: Fact) {
-        let step = self.step(subject, address, at, fact);
-        self.notes.push(&Note::Step(step));
+    fn note_step(&mut self, subject: (&EventId, &Cause), address: (&Name, &str), at: UnixMs, fact: Fact) {
+        self.notes.push_step(subject, self.header.tenant(self.setting.era), address, at, &fact);
     }
 
     fn note_event(&mut self, event: &Event, fact: Fact) {
         let address = (&event.program, &*event.stream);
-        self.note_step((event.id.clone(), &event.cause), address, event.accepted_at, fact);
+        self.note_step((&event.id, &event.cause), address, event.accepted_at, fact);
     }
 
     /// A post's first attempt is found by its id, and a send has been noted by its source.
@@ -51,7 +50,7 @@ impl<P> Edit<'_, P> {
             error: outcome.as_ref().err().map(|error| (error.code, Text::default())),
         };
         let address = (&event.program, &*event.stream);
-        self.note_step((event.id.clone(), &event.cause), address, accepted_at, Fact::Ran(run));
+        self.note_step((&event.id, &event.cause), address, accepted_at, Fact::Ran(run));
     }
 
     /// For the row at `place` in the outbox for `target`. A retry has the place of its first row.
@@ -79,7 +78,7 @@ impl<P> Edit<'_, P> {
                 None => return,
             },
         };
-        self.note_step((id, cause), (program, stream), now, fact);
+        self.note_step((&id, cause), (program, stream), now, fact);
     }
 
     pub(super) fn note_timer(
@@ -90,7 +89,7 @@ impl<P> Edit<'_, P> {
     ) {
         if self.notes_steps() {
             let fact = Fact::SetTimer { target: target.clone(), delay };
-            self.note_step((setter.id.clone(), &setter.cause), (program, stream), setter.accepted_at, fact);
+            self.note_step((&setter.id, &setter.cause), (program, stream), setter.accepted_at, fact);
         }
     }
 

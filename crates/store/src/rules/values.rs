@@ -2,8 +2,8 @@
 
 use tidewell_model::load::Versioned;
 use tidewell_model::prefetch::prefetch;
-use tidewell_model::wave::{DerivedUpdate, DerivedValue};
-use tidewell_model::{DocId, Json, Seq, Text, mark};
+use tidewell_model::wave::DerivedUpdate;
+use tidewell_model::{DocId, EventError, Json, Seq, Text, mark};
 
 use crate::format::rows::{INDEXES, values_of};
 use crate::part;
@@ -31,7 +31,7 @@ impl Edit<'_, part::Values> {
         seq: Seq,
         user: impl FnOnce() -> Option<Text>,
     ) {
-        self.write_value(id, value.clone().map(Ok), seq);
+        self.write_value(id, value.as_ref().map(Ok), seq);
         if self.setting.is_logged {
             self.gathered.logged_mut().push(LoggedWrite {
                 seq,
@@ -43,15 +43,18 @@ impl Edit<'_, part::Values> {
     }
 
     /// Writes or deletes a document or a derived value.
-    fn write_value(&mut self, id: &DocId, value: Option<DerivedValue>, version: Seq) {
+    fn write_value(
+        &mut self,
+        id: &DocId,
+        value: Option<std::result::Result<&Json, &EventError>>,
+        version: Seq,
+    ) {
         self.followed().note_write(id, version);
-        let doc = value.map(|value| Versioned { version, value });
-        match &doc {
-            Some(doc) => self.put(values_of(id), id, doc),
-            None => self.delete(values_of(id), id),
-        }
+        // As a `Versioned`, without a clone.
+        self.write(values_of(id), id, value.map(|value| (version, value)).as_ref());
         if self.setting.is_watched {
-            self.gathered.values_mut().push((id.clone(), doc));
+            let value = value.map(|value| value.cloned().map_err(|error| Box::new(error.clone())));
+            self.gathered.values_mut().push((id.clone(), value.map(|value| Versioned { version, value })));
         }
     }
 
@@ -74,7 +77,7 @@ impl Edit<'_, part::Values> {
                 }
                 if let Some(outcome) = value {
                     self.count_derived_error(id, outcome.is_err())?;
-                    self.write_value(id, value.clone(), seq);
+                    self.write_value(id, Some(outcome.as_ref().map_err(|error| &**error)), seq);
                 }
                 Ok(())
             }

@@ -57,7 +57,7 @@ use self::waiting::WaitingWrites;
 use crate::context::Asker;
 use crate::format::NEWEST_FORMAT;
 use crate::problem::Problem;
-use crate::{Config, Context, Counters, Output, Stats};
+use crate::{Arrival, Config, Context, Counters, Output, Stats};
 
 /// Each concern has a module, which alone sees the inside of its state.
 #[derive(Debug)]
@@ -147,16 +147,21 @@ impl Shard {
         Ok(shard)
     }
 
+    /// As [`Self::handle`], for a call that has been admitted.
+    pub fn take_call(&mut self, context: &mut Context<'_>, call: Arrival) {
+        let (asker, hash) = (Asker { node: call.from, id: call.id }, call.space.space_hash());
+        if !self.range.contains(hash) {
+            return redirect(context, asker);
+        }
+        self.overview.meter.count(hash);
+        self.call(context, asker, &call.space, call.request, call.issued);
+    }
+
     /// Takes a `Call`, a `ClearFaults`, a `Cut`, a `Settle`, a `Tally`, a `Survey` or an `Alive`.
     pub fn handle(&mut self, context: &mut Context<'_>, from: NodeId, message: Message) {
         match message {
             Message::Call { id, space, request, issued } => {
-                let (asker, hash) = (Asker { node: from, id }, space.space_hash());
-                if !self.range.contains(hash) {
-                    return redirect(context, asker);
-                }
-                self.overview.meter.count(hash);
-                self.call(context, asker, &space, request, issued);
+                self.take_call(context, Arrival { from, id, space, request, issued, seems_forged: false })
             }
             // These concern all spaces. The caller asks again.
             Message::Cut { id, step: CutStep::Survey, .. }

@@ -61,7 +61,7 @@ impl Edit<'_, part::Commits> {
             false,
             false,
         );
-        self.triggers().fire(firings)?;
+        self.triggers().fire(&mut firings)?;
         self.keys().remember_answer(claim, Ok(seq));
         self.counters.direct_commits += 1;
         Ok(Ok(seq))

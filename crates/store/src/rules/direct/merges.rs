@@ -158,9 +158,12 @@ impl Edit<'_, part::Followed> {
     }
 
     /// For a wave that commits, once it has its seq and has consumed its changes.
-    pub(in crate::rules) fn remember_lags(&mut self, wave: &Wave, lags: Lags) -> Result<()> {
-        *self.cache.lags_mut() =
-            if wave.followed_are_current { Lags { free: Lag::None, all: Lag::None } } else { lags };
+    pub(in crate::rules) fn remember_lags(&mut self, wave: &Wave, lags: &mut Lags) -> Result<()> {
+        *self.cache.lags_mut() = if wave.followed_are_current {
+            Lags { free: Lag::None, all: Lag::None }
+        } else {
+            std::mem::take(lags)
+        };
         if self.header.change_weight > 0 && !wave.writes.is_empty() {
             let is_worth_keeping =
                 wave.writes.len() <= MOST_IDS && self.triggers().follows_derived_values()?;

@@ -218,22 +218,27 @@ impl Edit<'_, part::Triggers> {
         Ok(firings)
     }
 
+    /// Adds them to `firings`, which has none. Gives the verdict if the wave cannot commit.
     pub(in crate::rules) fn firings_of_wave(
         &mut self,
         wave: &Wave,
-    ) -> Result<std::result::Result<Firings, Verdict>> {
-        let mut firings = Firings { lags: self.followed().lags_of(wave), ..Firings::default() };
+        firings: &mut Firings,
+    ) -> Result<Option<Verdict>> {
+        if self.header.cold.setup.triggering_programs == 0 && wave.first_values.is_empty() {
+            return Ok(None);
+        }
+        firings.lags = self.followed().lags_of(wave);
         for (at, write) in wave.writes.iter().enumerate() {
             let (hops, is_merged) = (write.hops.through_change(), !write.is_of_one_run(wave));
             let origin = Origin { write: Some(at), hops, is_initial: false, is_merged };
-            let firing = self.firing(&write.id, write.value.as_ref(), origin, &mut firings)?;
-            let fits = self.fits(firing, &mut firings) || self.shed_for_run(wave, &mut firings)?;
+            let firing = self.firing(&write.id, write.value.as_ref(), origin, firings)?;
+            let fits = self.fits(firing, firings) || self.shed_for_run(wave, firings)?;
             if !fits || firings.are_too_large_to_defer() {
-                return Ok(Err(Verdict::TooLarge));
+                return Ok(Some(Verdict::TooLarge));
             }
         }
         let barrier = self.barrier_of(wave);
-        let Some(initial) = self.followed().initial_values(wave)? else { return Ok(Err(Verdict::Conflict)) };
+        let Some(initial) = self.followed().initial_values(wave)? else { return Ok(Some(Verdict::Conflict)) };
         for (at, update) in (0..).zip(&wave.derived) {
             let Some((id, value, hops)) = update.written() else { continue };
             if !self.is_followed(id)? {
@@ -243,7 +248,7 @@ impl Edit<'_, part::Triggers> {
             if let Some(value) = after
                 && self.has_outgrown(wave, id, value)?
             {
-                return Ok(Err(Verdict::Conflict));
+                return Ok(Some(Verdict::Conflict));
             }
             let telling = self.followed().telling(barrier, id)?;
             if telling == Telling::Silent {
@@ -256,7 +261,7 @@ impl Edit<'_, part::Triggers> {
                 is_initial: initial.contains(id),
                 is_merged,
             };
-            let Some(mut firing) = self.firing(id, after, origin, &mut firings)? else { continue };
+            let Some(mut firing) = self.firing(id, after, origin, firings)? else { continue };
             if telling == Telling::Gap {
                 (firing.change.failure, firing.change.is_gap) =
                     (Some(EventError::new(EventErrorCode::LoadFailed, GAP)), true);
@@ -269,14 +274,14 @@ impl Edit<'_, part::Triggers> {
                     Some(EventError::new(EventErrorCode::LimitExceeded, OLD_VALUE_TOO_LARGE));
             }
             let is_first = firings.fired.is_empty();
-            if !self.fits(Some(firing), &mut firings) || firings.are_too_large_to_defer() {
+            if !self.fits(Some(firing), firings) || firings.are_too_large_to_defer() {
                 if !is_first {
-                    return Ok(Err(Verdict::TooManyValues { fitting: at }));
+                    return Ok(Some(Verdict::TooManyValues { fitting: at }));
                 }
-                self.shed(&mut firings, None)?;
+                self.shed(firings, None)?;
             }
         }
-        Ok(Ok(firings))
+        Ok(None)
     }
 
     /// Runs that are too much only together commit apart.
@@ -359,10 +364,11 @@ impl Edit<'_, part::Triggers> {
         }))
     }
 
-    pub(in crate::rules) fn fire(&mut self, mut firings: Firings) -> Result<()> {
+    pub(in crate::rules) fn fire(&mut self, firings: &mut Firings) -> Result<()> {
         if firings.fired.is_empty() {
             return Ok(());
         }
+        let mut firings = std::mem::take(firings);
         self.defer_copies_without_room(&mut firings)?;
         self.owed_events()?.into_keys().for_each(|program| _ = firings.left_out.entry(program).or_default());
         firings.drop_left_out();

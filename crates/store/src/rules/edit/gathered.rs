@@ -128,7 +128,10 @@ impl Gathered {
 }
 
 /// Keeps as much memory as most edits need.
+#[inline]
 fn empty<T>(list: &mut Vec<T>) {
-    list.clear();
-    list.shrink_to(64);
+    if !list.is_empty() || list.capacity() > 64 {
+        list.clear();
+        list.shrink_to(64);
+    }
 }

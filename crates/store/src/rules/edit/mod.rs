@@ -69,8 +69,8 @@ pub struct Setting<'a> {
     pub skipping_is_next: bool,
     /// [`crate::Config::own_sends`].
     pub own_sends: usize,
-    /// The outbox may have undelivered rows for the space itself.
-    pub may_have_own_rows: bool,
+    /// Whether the outbox may have undelivered rows for the space itself.
+    pub may_have_own_rows: &'a dyn Fn() -> bool,
     pub overdraft: Overdraft,
     pub detail: Detail,
 }

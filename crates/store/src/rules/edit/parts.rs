@@ -288,6 +288,11 @@ impl<P> Lent<&mut Cache, P> {
     pub(in crate::rules) fn keep_program(&mut self, name: &Name, row: Option<Arc<Installed>>, limit: usize) {
         self.0.set_program(name, row, limit);
     }
+
+    /// For one that it has just found in the program's row.
+    pub(in crate::rules) fn keep_stream(&mut self, program: &Name, stream: &Name) {
+        self.0.note_stream(program, stream);
+    }
 }
 
 impl Lent<&mut Cache, part::Queue> {

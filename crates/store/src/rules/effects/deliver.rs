@@ -146,8 +146,7 @@ impl Edit<'_, part::Inbox> {
                     self.failures().give_seed(&id);
                 }
                 let from = Source::effect(source.clone(), tenant, sender);
-                let mut event =
-                    self.new_event(letter.program, letter.stream.as_str().into(), letter.payload, from);
+                let mut event = self.new_event(letter.program, letter.stream.into(), letter.payload, from);
                 (event.id, event.attempt, event.hops, event.reply_to) = (id, attempt, hops, letter.reply_to);
                 event.cause = cause;
                 self.queue().accept(event)
@@ -207,17 +206,28 @@ impl Edit<'_, part::Inbox> {
         date: Option<UnixMs>,
     ) -> Result<Option<String>> {
         let (space, Letter { program, stream, .. }) = (self.space(), letter);
-        let installed = match self.program_unless_deleted(program) {
-            Err(problem @ Problem::Malformed(_)) => return Ok(Some(problem.into_error().message)),
-            installed => installed?,
+        let (named, present) = (|| sender_name(source, tenant), self.tenant());
+        // Whether it has the stream, if the program admits the sender.
+        let has_stream = if !self.header.is_being_deleted() && self.cache.knows_open_stream(program, stream) {
+            Some(true)
+        } else {
+            let installed = match self.program_unless_deleted(program) {
+                Err(problem @ Problem::Malformed(_)) => return Ok(Some(problem.into_error().message)),
+                installed => installed?,
+            };
+            let open =
+                installed.filter(|row| source == space || row.program.accepts_effects_from(&named(), sender));
+            let has_stream = open.map(|row| row.program.manifest.streams.contains(stream));
+            if has_stream == Some(true) {
+                self.cache.keep_stream(program, stream);
+            }
+            has_stream
         };
-        let (named, present) = (sender_name(source, tenant), self.tenant());
-        let open =
-            installed.filter(|row| source == space || row.program.accepts_effects_from(&named, sender));
-        Ok(match open {
+        Ok(match has_stream {
             // One reason for both, so that a stranger cannot find out which programs a space has.
             None => Some(format!(
-                "the space {space:?} has no program {program:?} whose acceptFrom admits \"{named}/{sender}\""
+                "the space {space:?} has no program {program:?} whose acceptFrom admits \"{}/{sender}\"",
+                named()
             )),
             Some(_) if let Some(meant) = letter.tenant.filter(|&meant| meant != present) => Some(format!(
                 "the space {space:?} has the tenant {present}, but the send is for the tenant {meant}; if the present \
@@ -233,8 +243,8 @@ impl Edit<'_, part::Inbox> {
                     "the confined program \"{space}/{program}\" takes no sends, since its events fill its space"
                 ))
             }
-            Some(row) if row.program.manifest.streams.contains(stream) => None,
-            Some(_) => Some(format!("the program \"{space}/{program}\" has no stream {stream:?}")),
+            Some(true) => None,
+            Some(false) => Some(format!("the program \"{space}/{program}\" has no stream {stream:?}")),
         })
     }
 
@@ -296,7 +306,7 @@ impl Edit<'_, part::Inbox> {
         }
         let error = outcome.as_ref().err().map(|error| error.to_json());
         let payload = Json::of(&Payload { context: reply_to.context, result: outcome.as_ref().ok(), error });
-        let mut event = self.new_event(program, reply_to.stream.as_str().into(), payload, Source::Reply);
+        let mut event = self.new_event(program, reply_to.stream.into(), payload, Source::Reply);
         (event.hops, event.cause) = (hops, cause);
         event
     }

@@ -192,7 +192,9 @@ impl Edit<'_, part::Outbox> {
             if self.header.cold.life.inquired.is_none() {
                 *self.header.inquired_mut() = Some(self.setting.era);
             }
-            self.gathered.outgoing_mut().insert(target.clone(), Outgoing { ends, rows: Vec::new() });
+            self.gathered
+                .outgoing_mut()
+                .insert(target.clone(), Outgoing { ends, rows: Vec::with_capacity(1) });
         }
         let last = self.gathered.outbox.outgoing[target].ends.last;
         let place = RowPlace { number: last.number + 1, leadership: self.setting.leadership };
@@ -203,7 +205,7 @@ impl Edit<'_, part::Outbox> {
             _ => place,
         };
         self.note_send(target, asked_at, &cause, &parcel);
-        let cause = ShortCause::new(cause, Some((self.space(), self.setting.leadership)));
+        let cause = ShortCause::new(&cause, Some((self.space(), self.setting.leadership)));
         *self.gathered.outgoing_bytes_mut() += encoded_size(&(&parcel, &cause));
         let Outgoing { ends, rows } =
             self.gathered.outgoing_mut().get_mut(target).expect("it was just added");

@@ -33,7 +33,7 @@ impl Edit<'_, part::Outbox> {
     pub(super) fn take_own_rows(&mut self, rows: &mut Vec<OutboxRow>) -> Result<()> {
         let (space, after) = (self.space(), rows[0].follows());
         // Whatever could refuse the delivery must not refuse its sender.
-        if self.setting.may_have_own_rows
+        if (self.setting.may_have_own_rows)()
             || self.check_events_can_be_timed().is_err()
             || self.header.is_off_limits()
             || absent_if_malformed(self.inbox().mark_of(space).map(|mark| Some(mark.head())))? != Some(after)

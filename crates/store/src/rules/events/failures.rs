@@ -242,7 +242,7 @@ impl Edit<'_, part::Failures> {
             failure.id.clone(),
             seq,
             None,
-            cause.clone(),
+            &cause,
             (Err(Box::new(failure.error.clone())), seq),
         );
         self.list(&FailureRow { failure, again, cause });
@@ -449,7 +449,7 @@ impl Edit<'_, part::Failures> {
             let now = self.next_seq();
             let retried_at = self.stored.get(&RECEIPTS, &id)?.map_or(now, |receipt| receipt.seq);
             self.outcomes().end_retry(&id);
-            self.outcomes().write_receipt(id, retried_at, None, request.cause.clone(), (outcome, now));
+            self.outcomes().write_receipt(id, retried_at, None, &request.cause, (outcome, now));
         }
         Ok(())
     }

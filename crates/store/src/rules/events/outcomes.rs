@@ -173,7 +173,7 @@ impl Edit<'_, part::Outcomes> {
             self.delete(&RECEIPTS, &event.id);
         }
         let poster = event.poster();
-        self.write_receipt(event.id.clone(), event.seq, poster, event.cause.clone(), (outcome, commit_seq));
+        self.write_receipt(event.id.clone(), event.seq, poster, &event.cause, (outcome, commit_seq));
     }
 
     /// Fails a new event in place of queueing it.
@@ -196,7 +196,7 @@ impl Edit<'_, part::Outcomes> {
         id: EventId,
         seq: Seq,
         user: Option<Text>,
-        cause: Cause,
+        cause: &Cause,
         finished: (Outcome, Seq),
     ) {
         let commit_seq = finished.1;

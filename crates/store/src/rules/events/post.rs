@@ -87,7 +87,7 @@ impl Edit<'_, part::Posts> {
         Post { program, stream, payload, user, key, cause }: Post,
         claim: Option<KeyClaim>,
     ) -> Result<EventStatus> {
-        let mut event = self.new_event(program, stream.as_str().into(), payload, Source::User { user });
+        let mut event = self.new_event(program, stream.into(), payload, Source::User { user });
         (event.key, event.cause) = (key, cause);
         let status = EventStatus { id: event.id.clone(), seq: event.seq, finished: None, cause: Cause::NONE };
         let answer = FirstAnswer::Posted(event.seq, self.setting.leadership);
@@ -98,9 +98,11 @@ impl Edit<'_, part::Posts> {
     }
 
     pub(super) fn check_stream(&mut self, program: &Name, stream: &Name) -> Result<()> {
-        let installed = self.existing_program(program)?;
-        if !installed.program.manifest.streams.contains(stream) {
-            return Err(Problem::not_found(format!("the program {program:?} has no stream {stream:?}")));
+        if !self.cache.knows_stream(program, stream) {
+            if !self.existing_program(program)?.program.manifest.streams.contains(stream) {
+                return Err(Problem::not_found(format!("the program {program:?} has no stream {stream:?}")));
+            }
+            self.cache.keep_stream(program, stream);
         }
         check_open_to_clients(stream).map_err(Problem::Refused)
     }

@@ -4,7 +4,6 @@
 //! the queue, and only the current epoch may do that. A wave is judged once: its fate goes into the
 //! header, and a copy that arrives later finds its number used.
 
-use std::borrow::Cow;
 use std::cell::LazyCell;
 
 use smallvec::SmallVec;
@@ -37,14 +36,16 @@ impl Edit<'_, part::Waves> {
             *self.gathered.repeat_feed_mut() = true;
             return Ok(None);
         }
-        let Some(wave) = &wave.without_deltas(|id| self.get(&DOCS, id).ok()??.value.ok()) else {
-            mark!("a wave's delta does not fit the stored document");
-            return Ok(Some(self.refuse_wave(wave, Verdict::Conflict)));
-        };
-        match self.admit(wave, last_number)? {
-            Ok((events, firings)) => {
-                self.commit_wave(wave, events, firings).map(|()| Some(Verdict::Committed))
-            }
+        if !wave.deltas.is_empty() {
+            let Some(whole) = wave.without_deltas(|id| self.get(&DOCS, id).ok()??.value.ok()) else {
+                mark!("a wave's delta does not fit the stored document");
+                return Ok(Some(self.refuse_wave(wave, Verdict::Conflict)));
+            };
+            return self.wave(&whole);
+        }
+        let firings = &mut Firings::default();
+        match self.admit(wave, last_number, firings)? {
+            Ok(events) => self.commit_wave(wave, &events, firings).map(|()| Some(Verdict::Committed)),
             Err(verdict) => Ok(Some(self.refuse_wave(wave, verdict))),
         }
     }
@@ -73,7 +74,8 @@ impl Edit<'_, part::Waves> {
         &mut self,
         wave: &Wave,
         last_number: u64,
-    ) -> Result<std::result::Result<(Events, Firings), Verdict>> {
+        firings: &mut Firings,
+    ) -> Result<std::result::Result<Events, Verdict>> {
         if wave.number != last_number + 1 || wave.seen > self.header.seq {
             return Ok(Err(Verdict::Invalid));
         }
@@ -84,15 +86,14 @@ impl Edit<'_, part::Waves> {
         if self.followed().must_wait_for_followed_values(wave)? {
             return Ok(Err(Verdict::FollowedFirst));
         }
-        let firings = match self.triggers().firings_of_wave(wave)? {
-            Ok(firings) => firings,
-            Err(verdict) => return Ok(Err(verdict)),
-        };
-        if let Some(verdict) = self.quota().room_for_wave(wave, &firings)? {
+        if let Some(verdict) = self.triggers().firings_of_wave(wave, firings)? {
+            return Ok(Err(verdict));
+        }
+        if let Some(verdict) = self.quota().room_for_wave(wave, firings)? {
             return Ok(Err(verdict));
         }
         let seqs: SmallVec<[Seq; 2]> = wave.handled.iter().map(|handled| handled.seq).collect();
-        Ok(self.queue().take_events(&seqs)?.map(|events| (events, firings)).ok_or(Verdict::Invalid))
+        Ok(self.queue().take_events(&seqs)?.ok_or(Verdict::Invalid))
     }
 
     /// A later holder tells from the change rows alone whether a new value's inputs have changed since its deploy.
@@ -104,7 +105,7 @@ impl Edit<'_, part::Waves> {
             && self.changes().conflicts(wave.seen, &programs)?)
     }
 
-    fn commit_wave(&mut self, wave: &Wave, events: Events, mut firings: Firings) -> Result<()> {
+    fn commit_wave(&mut self, wave: &Wave, events: &Events, firings: &mut Firings) -> Result<()> {
         let has_one_user = LazyCell::new(|| events.windows(2).all(|pair| pair[0].user() == pair[1].user()));
         let is_of_one_user = |write: &Write| write.is_known_to_have_one_user() || *has_one_user;
         firings.attribute(|at| {
@@ -122,8 +123,8 @@ impl Edit<'_, part::Waves> {
         }
         self.values().update_all_derived(&wave.derived, seq)?;
         self.followed().advance_derived_values(wave, barrier)?;
-        self.followed().remember_lags(wave, std::mem::take(&mut firings.lags))?;
-        for (handled, event) in wave.handled.iter().zip(&events) {
+        self.followed().remember_lags(wave, &mut firings.lags)?;
+        for (handled, event) in wave.handled.iter().zip(events) {
             self.commit_run(handled, event, seq)?;
             if wave.handled.len() > 1 {
                 // A run of a few bytes can fire megabytes of timers.
@@ -152,9 +153,8 @@ impl Edit<'_, part::Waves> {
             self.timers().fire_timers_without_marker(event.seq)?;
             return self.outcomes().conclude(event, Err(malformed_row_error(EVENTS.kind)), seq);
         }
-        let event = &*handled
-            .nearer_cause
-            .map_or(Cow::Borrowed(event), |hops| Cow::Owned(Event { hops, ..event.clone() }));
+        let nearer = handled.nearer_cause.map(|hops| Box::new(Event { hops, ..event.clone() }));
+        let event = nearer.as_deref().unwrap_or(event);
         self.runs.events += 1;
         let is_a_sign = !event.hops.is_far() && !handled.was_parked;
         let wait = is_a_sign.then(|| self.setting.now.wall.saturating_sub(event.accepted_at));

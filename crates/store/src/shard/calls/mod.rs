@@ -7,9 +7,10 @@ mod releases;
 
 use tidewell_model::era::Era;
 use tidewell_model::event::{EventId, EventStatus};
-use tidewell_model::message::{Issued, ReadJob};
+use tidewell_model::message::{CallId, Issued, ReadJob};
 use tidewell_model::request::{Guard, InjectedFault, Refusal, Request, Response, Selection, SpaceStatus};
 use tidewell_model::settings::Topic;
+use tidewell_model::version::SIXTH;
 use tidewell_model::{ApiError, ErrorCode, Millis, Name, Seq, SpaceHash, Text, mark};
 
 use super::{Shard, report};
@@ -48,32 +49,56 @@ impl Shard {
         request: Request,
         issued: Option<Issued>,
     ) {
+        let is_for_running_ahead =
+            request.lease().is_some_and(|(epoch, _)| epoch.leadership == self.leadership)
+                && matches!(request, Request::Wave(_) | Request::TakeTurn { .. } | Request::Release { .. });
         if issued.and_then(Issued::revision).is_some_and(|revision| revision < self.settings.revision) {
             let newer = Refusal::NewerIssuers(self.settings.only(Topic::Issuers).into());
             return context.out.held.push(asker.reply(Err(newer)));
         }
-        let issued = issued.map(Issued::without_revision);
-        let is_for_running_ahead =
-            request.lease().is_some_and(|(epoch, _)| epoch.leadership == self.leadership)
-                && matches!(request, Request::Wave(_) | Request::TakeTurn { .. } | Request::Release { .. });
-        let answer = self
-            .get_to_know(context, space)
-            .and_then(|()| self.check_tenancy(context, space, &request, issued))
-            .and_then(|()| self.welcome_call(context, space, &request, issued.is_some()))
-            .and_then(|()| self.answer(&mut Call { context, asker, space }, request));
-        if matches!(&answer, Err(Problem::Refused(error)) if error.code == ErrorCode::Overloaded) {
+        let (call, issued) = (&mut Call { context, asker, space }, issued.map(Issued::without_revision));
+        let result = match self.check_and_answer(call, request, issued) {
+            Ok(None) => return,
+            Ok(Some(response)) => Ok(response),
+            Err(problem) => Err(self.refusal_for(call, problem)),
+        };
+        let Output { held, immediate, .. } = context.out;
+        if is_for_running_ahead { immediate } else { held }.push(asker.reply(result));
+    }
+
+    /// Takes a wave of this leadership from a holder on this lane, and gives the answer in place of sending it.
+    pub fn judge(
+        &mut self,
+        context: &mut Context<'_>,
+        id: CallId,
+        space: &Name,
+        wave: Request,
+    ) -> Option<std::result::Result<Response, Refusal>> {
+        self.overview.meter.count(space.space_hash());
+        let call = &mut Call { context, asker: Asker { node: self.config.node, id }, space };
+        self.check_and_answer(call, wave, None).map_err(|problem| self.refusal_for(call, problem)).transpose()
+    }
+
+    fn refusal_for(&mut self, call: &mut Call<'_, '_>, problem: Problem) -> Refusal {
+        if matches!(&problem, Problem::Refused(error) if error.code == ErrorCode::Overloaded) {
             self.counters.overload_refusals += 1;
         }
-        let answer = answer.map_err(|problem| match problem {
-            Problem::Refused(error) if error.is_kept && self.version >= tidewell_model::version::SIXTH => {
-                tidewell_model::request::Refusal::Kept(error)
-            }
-            problem => report(context, space, problem),
-        });
-        if let Some(result) = answer.transpose() {
-            let Output { held, immediate, .. } = context.out;
-            if is_for_running_ahead { immediate } else { held }.push(asker.reply(result));
+        match problem {
+            Problem::Refused(error) if error.is_kept && self.version >= SIXTH => Refusal::Kept(error),
+            problem => report(call.context, call.space, problem),
         }
+    }
+
+    fn check_and_answer(
+        &mut self,
+        call: &mut Call<'_, '_>,
+        request: Request,
+        issued: Option<Issued>,
+    ) -> Answer {
+        self.get_to_know(call.context, call.space)?;
+        self.check_tenancy(call.context, call.space, &request, issued)?;
+        self.welcome_call(call.context, call.space, &request, issued.is_some())?;
+        self.answer(call, request)
     }
 
     fn answer(&mut self, call: &mut Call<'_, '_>, request: Request) -> Answer {
@@ -233,7 +258,11 @@ impl Shard {
             }
 
             Request::Wave(wave) => {
-                self.wave(call, &wave).inspect(|_| self.close_if_caught_up(call.context, call.space))
+                let answer = self.wave(call, &wave);
+                if answer.is_ok() {
+                    self.close_if_caught_up(call.context, call.space);
+                }
+                answer
             }
             Request::Load(ref batch) => {
                 // What the holder makes of it commits only after all that it sees, so it waits for no commit.

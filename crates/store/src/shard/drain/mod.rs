@@ -93,8 +93,10 @@ impl Drain {
         }
     }
 
-    pub fn may_have_own_rows(&self, space: &Name) -> bool {
-        self.unlisted.has(space) || self.flows.contains_key(&(space.clone(), space.clone()))
+    /// A way to ask whether the space may have undelivered rows for itself, and the trims that may go along.
+    pub fn for_an_edit_of<'a>(&'a mut self, space: &'a Name) -> (impl Fn() -> bool + 'a, &'a mut Trims) {
+        let Self { unlisted, flows, trims, .. } = self;
+        (move || unlisted.has(space) || flows.contains_key(&(space.clone(), space.clone())), trims)
     }
 
     /// The store has rows for the pair.
@@ -172,9 +174,17 @@ impl Shard {
         !self.drain.fresh.is_empty()
     }
 
+    /// Otherwise [`Self::send_backlog`] has nothing to do.
+    pub fn has_backlog_of_effects(&self, now: Millis) -> bool {
+        self.drain.has_backlog(now)
+    }
+
     /// Hands over the rows that have been written since the last time. It is best called just before they are sealed.
     pub fn dispatch(&mut self, context: &mut Context<'_>, courier: &mut Courier) {
         self.trim_in_company(context);
+        if self.drain.fresh.is_empty() {
+            return;
+        }
         let (mut leaving, mut weights) = (std::mem::take(&mut self.drain.fresh), HashMap::default());
         leaving.retain(|delivery| {
             let destination = courier.destination(&delivery.target);

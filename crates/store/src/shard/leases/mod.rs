@@ -10,10 +10,10 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tidewell_model::succession::WorkingSet;
-use tidewell_model::trail::Needed;
-use tidewell_model::wave::Verdict;
-use tidewell_model::{Epoch, HashMap, Leadership, Millis, Name};
+use tidewell_model::wave::{Verdict, WaveFate};
+use tidewell_model::{Epoch, Leadership, Millis, Name, Seq};
 
+use crate::by_space::{BySpace, Hint};
 use crate::executors::{Crowding, Executors, Lessee};
 use crate::format::Header;
 
@@ -113,9 +113,38 @@ impl Progress {
     }
 }
 
+/// What a space's header showed before some edits, and what they have done besides.
+#[derive(Debug, Default)]
+pub struct Since {
+    lease: Option<Lessee>,
+    is_homeless: bool,
+    seq: Seq,
+    last_wave: Option<WaveFate>,
+    has_leapt: bool,
+    handled: u64,
+}
+
+fn is_homeless(header: &Header) -> bool {
+    header.lease.is_none() && header.has_work()
+}
+
+impl Since {
+    pub fn header(old: &Header) -> Self {
+        let (lease, seq, last_wave) = (old.lease, old.seq, old.last_wave);
+        Self { lease, is_homeless: is_homeless(old), seq, last_wave, ..Self::default() }
+    }
+
+    /// For each of those edits. It has finished so many events.
+    pub fn add(&mut self, old: &Header, new: &Header, handled: u64) {
+        let leaps = |it: &Header| (it.cold.life.leapt, it.cold.life.rollback, it.cold.life.era);
+        self.has_leapt |= !new.shares_cold_with(old) && leaps(old) != leaps(new);
+        self.handled += handled;
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct Leases {
-    watches: HashMap<Name, Progress>,
+    watches: BySpace<Progress>,
     by_holder: BTreeMap<Lessee, BTreeSet<Name>>,
     /// Spaces with work that no executor could take.
     homeless: BTreeSet<Name>,
@@ -128,26 +157,31 @@ pub struct Leases {
 }
 
 impl Leases {
-    pub fn track(&mut self, space: &Name, old: &Header, new: &Header, handled: u64, now: Millis) {
+    pub fn track(&mut self, space: &Name, old: &Since, new: &Header, now: Millis) {
         if old.lease != new.lease {
             self.change_holder(space, old.lease, new.lease);
         }
-        let is_homeless = |header: &Header| header.lease.is_none() && header.has_work();
-        match (is_homeless(old), is_homeless(new)) {
+        match (old.is_homeless, is_homeless(new)) {
             (false, true) => drop(self.homeless.insert(space.clone())),
             (true, false) => drop(self.homeless.remove(space)),
             _ => {}
         }
         if new.lease.is_some() {
-            self.track_progress(space, old, new, handled, now);
+            self.track_progress(space, old, new, now);
         } else if old.lease.is_some() {
             self.watches.remove(space);
             self.stalled.remove(space);
         }
     }
 
-    pub fn leave_trail(&self, space: &Name) {
-        Needed::BySpace.get(&self.watches, space);
+    /// The next calls will be about this space.
+    pub fn turn_to(&mut self, space: &Name, watch: &mut Hint) {
+        self.watches.turn_to(space, watch);
+    }
+
+    /// For that space.
+    pub fn leave_trail(&self) {
+        self.watches.leave_trail();
     }
 
     fn change_holder(&mut self, space: &Name, old: Option<Lessee>, new: Option<Lessee>) {
@@ -163,15 +197,13 @@ impl Leases {
         }
     }
 
-    fn track_progress(&mut self, space: &Name, old: &Header, new: &Header, handled: u64, now: Millis) {
-        let watch = self.watches.entry(space.clone()).or_default();
+    fn track_progress(&mut self, space: &Name, old: &Since, new: &Header, now: Millis) {
+        let (watch, handled) = (self.watches.get_or_add(space, Progress::default), old.handled);
         let (was_granted, has_begun) = (watch.epoch != new.epoch, !watch.busy && new.is_busy());
         let new_wave = new.last_wave.filter(|_| new.last_wave != old.last_wave);
         let has_committed = handled > 0 || new_wave.is_some_and(|fate| fate.verdict == Verdict::Committed);
         // Neither a space's whole past, which a new leader sees as one step, nor a leap is load.
-        let has_leapt = was_granted
-            || old.cold.life.leapt != new.cold.life.leapt
-            || (old.cold.life.rollback, old.cold.life.era) != (new.cold.life.rollback, new.cold.life.era);
+        let has_leapt = was_granted || old.has_leapt;
         watch.recent_seqs.add(if has_leapt { 0 } else { new.seq.saturating_sub(old.seq) }, now);
         watch.recent_events.add(handled * 1_000, now);
         watch.pending_events = new.pending_events;
@@ -263,7 +295,7 @@ impl Leases {
 
     fn update(&mut self, spaces: &[Name], change: impl Fn(&mut Progress)) {
         for space in spaces {
-            self.watches.entry(space.clone()).and_modify(&change);
+            self.watches.get_mut(space).map(&change);
         }
     }
 

@@ -80,12 +80,12 @@ impl Shard {
     ) -> Result<()> {
         trail::follow(space);
         self.get_to_know(context, space)?;
-        let place = self.spaces.residents.place_of(context.txn, space)?;
+        let place = self.spaces.residents.place_for_rule(context.txn, space)?;
         let Resident { header, cache, .. } = &self.spaces.residents[place];
         let (before, cached) = (header.clone(), cache.bytes());
         let result = self.try_rule(context, (space, place), &before, rule);
         self.take_requests(context, space, result.is_ok());
-        let result = result.map(|has_changed| self.pass_on(context, (space, place), before, has_changed));
+        let result = result.map(|has_changed| self.pass_on(context, (space, place), &before, has_changed));
         self.spaces.yields.clear();
         self.spaces.residents.resize(cached, self.spaces.residents[place].cache.bytes());
         if self.spaces.open.are_too_large() {
@@ -103,9 +103,11 @@ impl Shard {
         rule: &mut dyn FnMut(&mut Edit<'_>) -> Result<()>,
     ) -> Result<bool> {
         let (now, beginnings, ration) = (context.now, self.standing.beginnings(), context.ration());
+        let age = self.age(now);
+        let (may_have_own_rows, trims) = self.drain.for_an_edit_of(space);
         let setting = Setting {
             now,
-            age: self.age(now),
+            age,
             version: self.version,
             leadership: self.leadership,
             era: Era::of(context.route.generation),
@@ -131,7 +133,7 @@ impl Shard {
             skipping_is_next: self.life.restores().waiting_to_close(space, now.mono).is_some()
                 || self.waiting.skipping_is_next(space),
             own_sends: self.config.own_sends,
-            may_have_own_rows: before.outbox_rows > 0 && self.drain.may_have_own_rows(space),
+            may_have_own_rows: &|| before.outbox_rows > 0 && may_have_own_rows(),
             overdraft: self.quota.overdrafts.of(space),
             detail: self.config.trace_detail,
         };
@@ -153,7 +155,7 @@ impl Shard {
         }
         if edit.header.outbox_rows > 0
             && edit.has_changes()
-            && let Some(trims) = self.drain.trims.take(space)
+            && let Some(trims) = trims.take(space)
         {
             edit.outbox().trim(trims);
         }
@@ -183,7 +185,7 @@ impl Shard {
         &mut self,
         context: &mut Context<'_>,
         (space, place): (&Name, Place),
-        before: Header,
+        before: &Header,
         has_changed: bool,
     ) {
         let Spaces { residents, open, yields, .. } = &mut self.spaces;
@@ -193,6 +195,7 @@ impl Shard {
         self.counters += counters;
         context.out.notes.append(notes);
         self.written_bytes += bytes as u64;
+        context.admission.turn_to(space, &mut resident.account);
         context.admission.on_edit(space, *runs, header.pending_events);
         if (before.lease, before.epoch) != (header.lease, header.epoch) {
             context.admission.on_lease_change(space);
@@ -203,7 +206,7 @@ impl Shard {
         }
         writes.apply(context.txn);
         let bytes =
-            bytes + self.recorder.record(context.txn, space, (&before, header), &gathered.written.logged);
+            bytes + self.recorder.record(context.txn, space, (before, header), &gathered.written.logged);
         context.admission.rations.charge(&context.route.replicas, bytes);
 
         let committed = resident.horizon.advance(context.layers, header.seq);
@@ -219,9 +222,9 @@ impl Shard {
         held.extend(gathered.requests.withdrawn.iter().filter_map(|key| self.outbound.withdraw(space, *key)));
 
         let is_first = resident.open.is_none();
-        let edit = open.note(&mut resident.open, (space, place), &before, bytes);
+        let edit = open.note(&mut resident.open, (space, place), before, bytes);
         edit.has_changed |= has_changed;
-        edit.handled += runs.events;
+        edit.since.add(before, header, runs.events);
         for status in gathered.finished.drain(..) {
             self.outbound.on_outcome(space, &status);
             self.waiters.finish(space, &status, held);
@@ -230,34 +233,36 @@ impl Shard {
         if !gathered.queue.taken.is_empty() {
             edit.unwritten.0.retain(|event| gathered.queue.taken.binary_search(&event.seq).is_err());
         }
-        gathered.queue.accepted.0.drain(..).for_each(|event| edit.unwritten.0.push(event));
-
-        let header = header.clone();
-        self.track(space, &before, &header);
-        for (target, rows) in self.spaces.yields.gathered.outbox.sent.drain(..) {
-            self.drain.on_written((space.clone(), target), rows);
+        if !gathered.queue.accepted.0.is_empty() {
+            edit.unwritten.0.append(&mut gathered.queue.accepted.0);
         }
         if is_first {
-            self.spaces.residents.leave_trail(space, place);
-            self.leases.leave_trail(space);
-            context.admission.leave_trail(space);
+            self.leases.turn_to(space, &mut resident.watch);
+            self.leases.leave_trail();
+            context.admission.leave_trail();
+        }
+
+        self.overview.track(space, before, header, &self.config);
+        self.chores.track(space, before, header, &self.config);
+        if !header.shares_cold_with(before) {
+            let header = header.clone();
+            self.track_cold_parts(space, before, &header);
+        }
+        for (target, rows) in self.spaces.yields.gathered.outbox.sent.drain(..) {
+            self.drain.on_written((space.clone(), target), rows);
         }
         if has_changed {
             self.save_age_if_due(context);
         }
     }
 
-    /// Keeps all that is known across spaces in step with one space's header, apart from its lease.
-    pub(super) fn track(&mut self, space: &Name, old: &Header, new: &Header) {
-        self.overview.track(space, old, new, &self.config);
-        self.chores.track(space, old, new, &self.config);
-        if !new.shares_cold_with(old) {
-            self.life.track(space, old, new);
-            self.rollout.track(space, old, new);
-            self.outbound.track(space, old.cold.http.requests, new.cold.http.requests);
-            if old.is_stand_in() && new.outbox_rows > 0 {
-                self.drain.unlisted.add(space, 0);
-            }
+    /// With the overview and the chores, this keeps all that is known across spaces in step with a header, apart from its lease.
+    pub(super) fn track_cold_parts(&mut self, space: &Name, old: &Header, new: &Header) {
+        self.life.track(space, old, new);
+        self.rollout.track(space, old, new);
+        self.outbound.track(space, old.cold.http.requests, new.cold.http.requests);
+        if old.is_stand_in() && new.outbox_rows > 0 {
+            self.drain.unlisted.add(space, 0);
         }
     }
 }

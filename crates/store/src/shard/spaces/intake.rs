@@ -9,6 +9,7 @@ use tidewell_model::wire::LaneId;
 use tidewell_model::{HashMap, Millis, Name, Seq, SpaceHash, mark};
 
 use crate::shard::Shard;
+use crate::shard::leases::Since;
 
 use crate::Context;
 use crate::format::{Header, number_in, space_of_header_key};
@@ -90,8 +91,10 @@ impl Shard {
         }
         self.chores.inquire_of(space, header.cold.life.inquired);
         let blank = Header::default();
-        self.track(space, &blank, header);
-        self.leases.track(space, &blank, header, 0, now);
+        self.overview.track(space, &blank, header, &self.config);
+        self.chores.track(space, &blank, header, &self.config);
+        self.track_cold_parts(space, &blank, header);
+        self.leases.track(space, &Since::header(&blank), header, now);
     }
 
     fn has_former_lease(&self, header: &Header) -> bool {

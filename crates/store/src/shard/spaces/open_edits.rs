@@ -17,6 +17,7 @@ use crate::format::rows::EVENTS;
 use crate::format::{Header, encode_into};
 use crate::rules::Unwritten;
 use crate::shard::Shard;
+use crate::shard::leases::Since;
 use crate::{Action, Context};
 
 /// The edits are closed once they have written this much, which the log takes in one piece.
@@ -29,10 +30,9 @@ const USUAL_EDITS: usize = 128;
 pub struct OpenEdit {
     space: Name,
     place: Place,
-    /// As it was when the edit was opened.
-    before: Header,
+    /// Since the edit was opened.
+    pub since: Since,
     pub has_changed: bool,
-    pub handled: u64,
     pub unwritten: Unwritten,
     /// Who waits for which of those events, and until when, in seq order.
     askers: SmallVec<[(Seq, Asker, Millis); 1]>,
@@ -62,6 +62,8 @@ impl OpenEdit {
 #[derive(Debug, Default)]
 pub struct OpenEdits {
     pub edits: Vec<OpenEdit>,
+    /// The one that the last rule has shared.
+    last: usize,
     bytes: usize,
     /// See [`Shard::in_one_entry`].
     pub are_tied: bool,
@@ -79,13 +81,13 @@ impl OpenEdits {
         bytes: usize,
     ) -> &mut OpenEdit {
         self.bytes += RULE_BYTES + bytes;
-        let at = *at.get_or_insert_with(|| {
-            let (has_changed, handled, unwritten, askers) = Default::default();
-            let (space, before) = (space.clone(), before.clone());
-            self.edits.push(OpenEdit { space, place, before, has_changed, handled, unwritten, askers });
+        self.last = *at.get_or_insert_with(|| {
+            let (has_changed, unwritten, askers) = Default::default();
+            let (space, since) = (space.clone(), Since::header(before));
+            self.edits.push(OpenEdit { space, place, since, has_changed, unwritten, askers });
             self.edits.len() - 1
         });
-        &mut self.edits[at]
+        &mut self.edits[self.last]
     }
 
     pub fn are_too_large(&self) -> bool {
@@ -94,10 +96,10 @@ impl OpenEdits {
 }
 
 impl Spaces {
-    /// False unless the event is in the space's open edit, which then answers.
+    /// Just after a rule on the space. False unless the event is in its open edit, which then answers.
     pub fn wait_within_edit(&mut self, space: &Name, seq: Seq, asker: Asker, deadline: Millis) -> bool {
-        let at = self.residents.get(space).and_then(|resident| resident.open);
-        at.is_some_and(|at| self.open.edits[at].wait(seq, asker, deadline))
+        let edit = self.open.edits.get_mut(self.open.last);
+        edit.is_some_and(|edit| edit.space == *space && edit.wait(seq, asker, deadline))
     }
 }
 
@@ -134,7 +136,8 @@ impl Shard {
                 }
                 cached += resident.cache.keep_event(event, self.config.cache_bytes / 2);
             }
-            self.leases.track(space, &open.before, &resident.header, open.handled, context.now.mono);
+            self.leases.turn_to(space, &mut resident.watch);
+            self.leases.track(space, &open.since, &resident.header, context.now.mono);
         }
         *bytes = 0;
         edits.clear();

@@ -9,6 +9,7 @@ use tidewell_model::trail::Needed;
 use tidewell_model::{HashMap, Name};
 
 use super::feeds::{Horizon, OpenFeed};
+use crate::by_space::Hint;
 use crate::format::{Header, Reader, SpacePrefix};
 use crate::problem::Result;
 use crate::rules::Cache;
@@ -25,6 +26,9 @@ pub struct Resident {
     pub open: Option<usize>,
     pub feed: OpenFeed,
     pub horizon: Horizon,
+    /// Where admission and the leases have their entries.
+    pub account: Hint,
+    pub watch: Hint,
     was_used: bool,
 }
 
@@ -99,11 +103,19 @@ impl Residents {
         self.by_name.get(space).map(|&place| &self[place])
     }
 
-    pub fn leave_trail(&self, space: &Name, place: Place) {
-        Needed::BySpace.get(&self.by_name, space);
-        Needed::BySpace.note(&self.all[place.0]);
-        Needed::BySpace.note(&self[place]);
-        Needed::BySpace.note_shared(&*self[place].header.cold);
+    /// As [`Self::place_of`], for a rule. The first of an edit leaves the space's trail.
+    pub fn place_for_rule(&mut self, view: &dyn View, space: &Name) -> Result<Place> {
+        let Some((name, &place)) = self.by_name.get_key_value(space) else {
+            return self.place_of(view, space);
+        };
+        if self[place].open.is_none() {
+            Needed::BySpace.note_entry(&self.by_name, name, size_of::<(Name, Place)>());
+            Needed::BySpace.note(&self.all[place.0]);
+            Needed::BySpace.note(&self[place]);
+            Needed::BySpace.note_shared(&*self[place].header.cold);
+        }
+        self[place].was_used = true;
+        Ok(place)
     }
 
     /// Loads the space if it is not resident.
@@ -126,8 +138,9 @@ impl Residents {
             return Ok(place);
         }
         let prefix = SpacePrefix::of(space);
-        let (header, (cache, open, feed, horizon)) = (header(&prefix)?, Default::default());
-        let resident = Resident { prefix, header, cache, open, feed, horizon, was_used: false };
+        let (header, (cache, open, feed, horizon, account, watch)) = (header(&prefix)?, Default::default());
+        let resident =
+            Resident { prefix, header, cache, open, feed, horizon, account, watch, was_used: false };
         Ok(self.add(space.clone(), Box::new(resident)))
     }
 

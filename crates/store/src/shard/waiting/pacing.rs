@@ -102,7 +102,9 @@ impl Shard {
             self.waiting.pacing.behind_since.entry(space.clone()).or_insert(now);
             return;
         }
-        if self.waiting.pacing.behind_since.remove(space).is_some_and(|since| now >= since + RESPITE) {
+        let behind_since = &mut self.waiting.pacing.behind_since;
+        if !behind_since.is_empty() && behind_since.remove(space).is_some_and(|since| now >= since + RESPITE)
+        {
             self.waiting.pacing.respites.insert(space.clone(), now + RESPITE);
         }
         let Some(lag) = self.waiting.pacing.lags.get_mut(space) else { return };

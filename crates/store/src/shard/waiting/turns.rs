@@ -65,6 +65,7 @@ impl Turns {
     pub fn set_credit(&mut self, space: &Name, lag: Option<&IndexLag>, now: Millis) {
         match lag {
             Some(lag) => self.credits.entry(space.clone()).or_default().renew(lag, now),
+            None if self.credits.is_empty() => {}
             None => drop(self.credits.remove(space)),
         }
     }

@@ -1,0 +1,57 @@
+//! The shards that a lane leads, found by a space's hash. Each event asks several times.
+
+use tidewell_model::SpaceHash;
+
+use super::delegation::Session;
+use super::led_shard::LedShard;
+
+#[derive(Default)]
+pub(super) struct LedShards {
+    /// In rising order. They lie apart from the shards, so that a search reads one or two lines of memory.
+    first_hashes: Vec<SpaceHash>,
+    shards: Vec<LedShard>,
+}
+
+impl LedShards {
+    fn place_of(&self, hash: SpaceHash) -> Option<usize> {
+        let place = self.first_hashes.partition_point(|&first| first <= hash).checked_sub(1)?;
+        self.shards[place].route.range.contains(hash).then_some(place)
+    }
+
+    pub fn serving(&mut self, hash: SpaceHash) -> Option<&mut LedShard> {
+        self.place_of(hash).map(|place| &mut self.shards[place])
+    }
+
+    pub fn is_congested(&self, hash: SpaceHash, pending_bytes: usize) -> bool {
+        self.place_of(hash).is_some_and(|place| self.shards[place].is_congested(pending_bytes))
+    }
+
+    pub fn add(&mut self, shard: LedShard) {
+        let first = shard.route.range.first;
+        let place = self.first_hashes.binary_search(&first);
+        let place = place.expect_err("a shard's session begins before its last has ended");
+        self.first_hashes.insert(place, first);
+        self.shards.insert(place, shard);
+    }
+
+    pub fn remove(&mut self, session: Session) -> Option<LedShard> {
+        let place = self.shards.iter().position(|shard| shard.session == session)?;
+        self.first_hashes.remove(place);
+        Some(self.shards.remove(place))
+    }
+}
+
+/// By their first hashes, which do not change.
+impl std::ops::Deref for LedShards {
+    type Target = [LedShard];
+
+    fn deref(&self) -> &[LedShard] {
+        &self.shards
+    }
+}
+
+impl std::ops::DerefMut for LedShards {
+    fn deref_mut(&mut self) -> &mut [LedShard] {
+        &mut self.shards
+    }
+}
