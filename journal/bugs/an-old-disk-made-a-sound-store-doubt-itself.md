@@ -16,6 +16,10 @@
 | Believe only a voter that is not recovering | One can finish its recovery and still have the former ticket. |
 | Order the tickets by their starts' numbers | Those that are stored have no number, so it needs a new layout. |
 
+**On real processes** the checker repeated that pair of faults six times, with an old disk and a pause of 3 s. A store doubted itself in four of them before, and in none after.
+
+**What stays.** After a pause of 10 s it still did. The paused store has lost its vote by then, and a start elsewhere need not ask it, so it can confirm nothing. The two voters then see exactly what they would if one disk were old and the other a folder that was left behind. That history has lost writes, so both must begin an era. `known_issue_one_of_two_voters_restarts_…` shows it.
+
 **Tests.** `an_old_disk_does_not_make_a_restarted_voter_doubt_its_own`, which failed at its first seed before. `a_store_that_had_an_old_disk_can_later_confirm_…` and `a_disputed_copy_is_not_taken_for_sound_…` each fail without their half of the list above.
 
 **A test that was changed.** The new message shifts every simulated run with a restart. `no_run_sees_half_a_release_…` then kept all promises, but its 16 seeds no longer reached "a space cannot take its release". Only 8 of the first 96 do, so any such shift fails it one time in four. It now runs 48 more seeds, and wants that mark from any of the 64.

@@ -181,6 +181,21 @@ fn a_store_that_had_an_old_disk_can_later_confirm_the_voter_that_it_disputed() {
     }
 }
 
+/// Nobody can tell node 0 that its store has not run on another machine, so both disks may be old.
+#[test]
+#[should_panic(expected = "known issue: an era begins")]
+fn known_issue_one_of_two_voters_restarts_beside_an_emptied_one_and_begins_an_era() {
+    let mut cluster = with_power(1);
+    cluster.crash(2);
+    await_voters(&mut cluster, &[0, 1]);
+    cluster.crash(0);
+    cluster.restart_with(1, Disk::default());
+    [0, 2].into_iter().for_each(|node| cluster.start(node));
+    cluster.write(0);
+    cluster.check();
+    assert_eq!(Era::of(cluster.core(0).route(1).unwrap().term), Era::default(), "known issue: an era begins");
+}
+
 #[test]
 fn a_disputed_copy_is_not_taken_for_sound_after_a_reboot() {
     let mut cluster = with_power(1);
