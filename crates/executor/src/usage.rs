@@ -69,7 +69,8 @@ impl Tally {
             self.items.reserve(self.items.len() / 2);
         }
         self.items.push(item);
-        self.items.last().inspect(|&last| Needed::BySpace.note(last));
+        self.items.last().inspect(|&last| Needed::OnceBySpace.note(last));
+        self.items.spare_capacity_mut().first().inspect(|&next| Needed::OnceBySpace.note(next));
     }
 
     fn merge_all(&mut self, committed: Seq) {

@@ -119,11 +119,14 @@ impl Cache {
 
     /// For a cell that the program's next event will probably use too.
     pub fn leave_trail(&self, ix: CellIx) {
-        self.cells.leave_trail(ix);
         let cell = &self[ix];
         if let Some(Some(Ok(value))) = cell.visible() {
-            value.leave_trail(if cell.pending.is_some() { Needed::Once } else { Needed::ByProgram });
+            value.leave_trail(if cell.pending.is_some() { Needed::OnceByProgram } else { Needed::ByProgram });
         }
+        if !Needed::ByProgram.is_noted() {
+            return;
+        }
+        self.cells.leave_trail(ix);
         if let Some(node) = &cell.node {
             Needed::ByProgram.note(&**node);
             if node.inputs.spilled() {

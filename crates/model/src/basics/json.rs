@@ -60,8 +60,7 @@ impl Json {
 
     /// Of its text, and of the count of its copies.
     pub fn leave_trail(&self, needed: Needed) {
-        needed.note_parts(self, 48);
-        needed.note(self.as_bytes());
+        needed.note_counted(self, self.as_bytes());
     }
 
     pub fn into_bytes(self) -> Bytes {

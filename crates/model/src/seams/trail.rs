@@ -4,7 +4,7 @@
 //! each takes a tenth of the time. A *trail* has their addresses, which are only ever prefetched and never read. So one that is out of date
 //! costs a little time, and nothing that a core does depends on it. See `journal/trails.md`.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::hash::Hash;
 use std::ptr;
 
@@ -13,7 +13,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::prefetch::{LINE, prefetch, prefetch_line};
 use crate::{HashMap, Name};
 
-const SPANS: usize = 46;
+const SPANS: usize = 40;
+const PASSING_SPANS: usize = 6;
+/// Most of a trail is the same for every event. So that is noted only in a *survey*: by the first two events, and then after so many fetches.
+const FETCHES_PER_SURVEY: u8 = 4;
 const MOST_LINES: usize = 64;
 /// With fewer, more trails would take each other's places.
 const PLACES_PER_TRAIL: usize = 8;
@@ -22,6 +25,10 @@ const FIRST_PLACES: usize = 1024;
 const STILL_FETCHED: u32 = 56;
 /// Where programs' memory lies on the usual systems.
 const ADDRESSES: std::ops::Range<u64> = 1 << 32..1 << 47;
+/// An address that is this near to one of the program's constants is of another, which all spaces share.
+const PROGRAM_BYTES: usize = 128 << 20;
+static A_CONSTANT: u8 = 1;
+const COUNTS_BYTES: usize = 24;
 
 /// Who will probably use a value again.
 #[derive(Clone, Copy, PartialEq)]
@@ -30,44 +37,80 @@ pub enum Needed {
     BySpace,
     /// Any event of the program that was last followed.
     ByProgram,
-    /// The next such event, which may well replace it.
-    Once,
+    /// The space's next event, which may well replace it.
+    OnceBySpace,
+    /// The same for the program.
+    OnceByProgram,
 }
 
-/// Adjacent cache lines: the number of the first, their count in a byte, and in the lowest byte how often they will yet be fetched.
+/// Adjacent cache lines: the number of the first, their count in a byte, and in the lowest byte how many surveys they outlast.
 #[derive(Clone, Copy)]
 struct Span(u64);
 
 impl Span {
-    fn new(address: usize, bytes: usize, fetches: u64) -> Self {
+    fn new(address: usize, bytes: usize, surveys: u64) -> Self {
         let lines = (address % LINE + bytes).div_ceil(LINE).min(MOST_LINES);
-        Self(((address / LINE) as u64) << 16 | (lines as u64) << 8 | fetches)
+        Self(((address / LINE) as u64) << 16 | (lines as u64) << 8 | surveys)
     }
 
     fn lines(self) -> std::ops::Range<usize> {
         let first = (self.0 >> 16) as usize;
         first..first + usize::from((self.0 >> 8) as u8)
     }
+
+    fn fetch(self) {
+        self.lines().for_each(|line| prefetch_line(ptr::without_provenance(line * LINE)));
+    }
 }
 
+#[repr(C)]
 struct Trail {
     key: u64,
     followed_at: u32,
-    len: u16,
-    next: u16,
+    /// How many fetches are left until the next survey. `NEW` before the first.
+    fetches_left: u8,
+    len: u8,
+    next: u8,
+    /// How many passing spans have been noted since the last fetch. The last few are kept.
+    passed: u8,
+    passing: [Span; PASSING_SPANS],
     spans: [Span; SPANS],
 }
 
 impl Trail {
+    const NEW: u8 = u8::MAX;
+
+    fn new(key: u64, followed_at: u32) -> Self {
+        let (passing, spans) = ([Span(0); _], [Span(0); _]);
+        Self { key, followed_at, fetches_left: Self::NEW, len: 0, next: 0, passed: 0, passing, spans }
+    }
+
+    fn is_surveyed(&self) -> bool {
+        matches!(self.fetches_left, 0 | Self::NEW)
+    }
+
     fn fetch(&mut self) {
+        prefetch(self);
+        let passed = usize::from(std::mem::take(&mut self.passed)).min(PASSING_SPANS);
+        self.spans[..self.len.into()].iter().chain(&self.passing[..passed]).for_each(|span| span.fetch());
+        self.fetches_left = match self.fetches_left {
+            Self::NEW => 0,
+            0 => FETCHES_PER_SURVEY - 1,
+            left => left - 1,
+        };
+        if self.is_surveyed() {
+            self.age();
+        }
+    }
+
+    fn age(&mut self) {
         let mut kept = 0;
-        for at in 0..self.len as usize {
+        for at in 0..self.len.into() {
             let span = self.spans[at];
-            span.lines().for_each(|line| prefetch_line(ptr::without_provenance(line * LINE)));
             self.spans[kept] = Span(span.0 - 1);
             kept += usize::from(span.0 as u8 > 1);
         }
-        (self.len, self.next) = (kept as u16, 0);
+        (self.len, self.next) = (kept as u8, 0);
     }
 
     fn add(&mut self, span: Span) {
@@ -78,12 +121,18 @@ impl Trail {
             Some(next) if is_same(next) => self.next.into(),
             _ => self.spans[..len].iter().position(is_same).unwrap_or(len),
         };
-        self.next = at as u16 + 1;
+        self.next = at as u8 + 1;
         if at < len {
             self.spans[at].0 = self.spans[at].0.max(span.0) & !0xff | span.0 & 0xff;
         } else if at < SPANS {
             (self.spans[at], self.len) = (span, self.len + 1);
         }
+    }
+
+    fn add_passing(&mut self, span: Span) {
+        let count = usize::from(self.passed);
+        self.passing[count % PASSING_SPANS] = span;
+        self.passed = if count + 1 < 2 * PASSING_SPANS { count + 1 } else { PASSING_SPANS } as u8;
     }
 }
 
@@ -115,16 +164,26 @@ impl Trails {
     fn follow(&mut self, which: usize, key: u64) {
         self.followed[which] = key;
         let now = self.clock;
-        match self.place(key) {
-            Some(trail) if trail.key != key => (trail.key, trail.followed_at, trail.len) = (key, now, 0),
-            Some(trail) if now.wrapping_sub(trail.followed_at) <= STILL_FETCHED => return,
+        let (is_new, is_surveyed) = match self.place(key) {
+            Some(trail) if trail.key != key => {
+                **trail = Trail::new(key, now);
+                (true, true)
+            }
+            Some(trail) if now.wrapping_sub(trail.followed_at) <= STILL_FETCHED => {
+                (false, trail.is_surveyed())
+            }
             Some(trail) => {
                 trail.followed_at = now;
                 trail.fetch();
+                (true, trail.is_surveyed())
             }
-            None => self.begin(key),
-        }
-        self.clock = now.wrapping_add(1);
+            None => {
+                self.begin(key);
+                (true, true)
+            }
+        };
+        self.clock = now.wrapping_add(is_new.into());
+        SURVEYED.with(|surveyed| surveyed[which].set(is_surveyed));
     }
 
     #[cold]
@@ -141,13 +200,14 @@ impl Trails {
             }
         }
         self.count += 1;
-        let trail = Trail { key, followed_at: self.clock, len: 0, next: 0, spans: [Span(0); SPANS] };
-        *self.place(key) = Some(Box::new(trail));
+        *self.place(key) = Some(Box::new(Trail::new(key, self.clock)));
     }
 }
 
 thread_local! {
     static TRAILS: RefCell<Option<Trails>> = const { RefCell::new(None) };
+    /// Whether the trails that were last followed take notes that last.
+    static SURVEYED: [Cell<bool>; 2] = const { [const { Cell::new(false) }; 2] };
 }
 
 #[inline]
@@ -170,6 +230,7 @@ pub fn follow(space: &Name) {
         let key = space.space_hash();
         if trails.followed[0] != key {
             trails.followed[1] = 0;
+            SURVEYED.with(|surveyed| surveyed[1].set(false));
             trails.follow(0, key);
         }
     });
@@ -192,9 +253,19 @@ pub fn expect(space: &Name, program: &str) {
 }
 
 impl Needed {
+    /// Whether a note would be taken now.
+    #[inline]
+    pub fn is_noted(self) -> bool {
+        match self {
+            Self::BySpace => SURVEYED.with(|surveyed| surveyed[0].get()),
+            Self::ByProgram => SURVEYED.with(|surveyed| surveyed[1].get()),
+            Self::OnceBySpace | Self::OnceByProgram => true,
+        }
+    }
+
     #[inline]
     pub fn note<T: ?Sized>(self, value: &T) {
-        if size_of_val(value) > 0 {
+        if size_of_val(value) > 0 && self.is_noted() {
             self.note_at(ptr::from_ref(value).addr(), size_of_val(value));
         }
     }
@@ -203,13 +274,27 @@ impl Needed {
     #[inline]
     pub fn note_shared<T>(self, value: &T) {
         let counts = size_of::<[usize; 2]>();
-        self.note_at(ptr::from_ref(value).addr().saturating_sub(counts), counts + size_of::<T>());
+        if self.is_noted() {
+            self.note_at(ptr::from_ref(value).addr().saturating_sub(counts), counts + size_of::<T>());
+        }
     }
 
     /// For a container that hides its memory: the first `bytes` of each part that it points to.
     #[inline]
     pub fn note_parts<T>(self, container: &T, bytes: usize) {
-        pointers_in(container).for_each(|address| self.note_at(address, bytes));
+        if self.is_noted() {
+            pointers_in(container).for_each(|address| self.note_at(address, bytes));
+        }
+    }
+
+    /// For one that shows only its `content`, but also counts its copies somewhere.
+    #[inline]
+    pub fn note_counted<T>(self, container: &T, content: &[u8]) {
+        if self.is_noted() {
+            let others = pointers_in(container).filter(|&address| address != content.as_ptr().addr());
+            others.for_each(|address| self.note_at(address, COUNTS_BYTES));
+            self.note(content);
+        }
     }
 
     /// Looks a key up, and notes what that reads.
@@ -223,6 +308,9 @@ impl Needed {
     /// For `part` of an entry of this size. A hash table points to the end of its entries, which a byte for each follows.
     #[inline]
     pub fn note_entry<T, P>(self, table: &T, part: &P, size: usize) {
+        if !self.is_noted() {
+            return;
+        }
         let address = ptr::from_ref(part).addr();
         for end in pointers_in(table).filter(|&end| end > address) {
             let place = (end - address - 1) / size;
@@ -232,16 +320,17 @@ impl Needed {
     }
 
     fn note_at(self, address: usize, bytes: usize) {
-        // An event that waits between its acceptance and its run has its trails followed more than once.
-        let (which, fetches) = match self {
+        // A survey may fall on a follow that runs no event, and those are more common for a space.
+        let (which, surveys) = match self {
             Self::BySpace => (0, 3),
             Self::ByProgram => (1, 2),
-            Self::Once => (1, 1),
+            Self::OnceBySpace => (0, 0),
+            Self::OnceByProgram => (1, 0),
         };
         with_trails(|trails| {
-            let key = trails.followed[which];
+            let (key, span) = (trails.followed[which], Span::new(address, bytes, surveys));
             if let Some(trail) = trails.place(key).as_mut().filter(|trail| trail.key == key) {
-                trail.add(Span::new(address, bytes, fetches));
+                if surveys > 0 { trail.add(span) } else { trail.add_passing(span) }
             }
         });
     }
@@ -250,9 +339,9 @@ impl Needed {
 /// The words of a value that may be addresses.
 #[inline]
 fn pointers_in<T>(value: &T) -> impl Iterator<Item = usize> {
-    (0..size_of::<T>() / size_of::<usize>())
-        .map(move |at| word_of(value, at))
-        .filter(|&word| ADDRESSES.contains(&(word as u64)))
+    (0..size_of::<T>() / size_of::<usize>()).map(move |at| word_of(value, at)).filter(|&word| {
+        ADDRESSES.contains(&(word as u64)) && word.abs_diff(ptr::from_ref(&A_CONSTANT).addr()) > PROGRAM_BYTES
+    })
 }
 
 /// Rust itself may not read a value's padding.
@@ -291,8 +380,9 @@ mod tests {
         let mut is_noted = false;
         with_trails(|trails| {
             let trail = trails.place(trails.followed[which]).as_ref().unwrap();
-            is_noted =
-                trail.spans[..trail.len.into()].iter().any(|span| span.lines().contains(&(address / LINE)));
+            let passing = trail.passing.iter().take(trail.passed.into());
+            let mut spans = trail.spans[..trail.len.into()].iter().chain(passing);
+            is_noted = spans.any(|span| span.lines().contains(&(address / LINE)));
         });
         is_noted
     }
@@ -322,13 +412,35 @@ mod tests {
         let [lasting, _, replaced] = values.each_ref().map(|value| &value[..]);
         follow(&name(0));
         Needed::BySpace.note(replaced);
-        let noted = [(); 4].map(|()| {
+        let noted = [(); 16].map(|()| {
             Needed::BySpace.note(lasting);
             follow_others();
             follow(&name(0));
             [lasting, replaced].map(|value| is_noted(0, value.as_ptr().addr() + 255))
         });
-        assert_eq!(noted, [[true, true], [true, true], [true, false], [true, false]]);
+        assert!(noted.iter().all(|[lasting, _]| *lasting));
+        assert_eq!(
+            noted.iter().position(|[_, replaced]| !replaced),
+            Some(2 * usize::from(FETCHES_PER_SURVEY))
+        );
+    }
+
+    #[test]
+    fn between_surveys_only_the_last_few_passing_notes_are_taken_and_each_is_fetched_once() {
+        keep(1 << 20);
+        let values = vec![[0u8; 256]; 1_000];
+        let is_in_trail = |at: usize| is_noted(0, values[at].as_ptr().addr() + 128);
+        let come_again = || {
+            follow_others();
+            follow(&name(0));
+            Needed::BySpace.is_noted()
+        };
+        assert_eq!([(); 7].map(|()| come_again()), [true, true, false, false, false, true, false]);
+        Needed::BySpace.note(&values[0]);
+        values[1..].iter().for_each(|value| Needed::OnceBySpace.note(value));
+        assert!((0..1_000).filter(|at| is_in_trail(*at)).eq(1_000 - PASSING_SPANS..1_000));
+        come_again();
+        assert!(!(0..1_000).any(is_in_trail));
     }
 
     /// Nothing else would show that a new version of Rust has laid its tables out anew.
