@@ -109,6 +109,11 @@ impl Cell {
         self.readers.iter()
     }
 
+    /// Whether neither a reader nor the graph knows its place.
+    pub(super) fn is_unlinked(&self) -> bool {
+        self.readers.is_empty() && self.node.is_none() && !self.ledger.listed
+    }
+
     pub fn is_read_by_a_node(&self) -> bool {
         matches!(self.readers().next(), Some(Reader::Node(_)))
     }

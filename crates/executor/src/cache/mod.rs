@@ -8,6 +8,7 @@
 mod cell;
 mod cells;
 pub mod downstream;
+mod folders;
 pub mod listing;
 mod range_readers;
 mod readers;
@@ -26,6 +27,7 @@ use tidewell_model::{DocId, Json, Seq};
 pub use cell::{Cell, CellIx, Edge, Edges, JobId, Ledger, Node, Reader, Status, StoredNode, Value};
 use cells::Cells;
 pub use cells::Chunk;
+use folders::LoadedFolders;
 pub use range_readers::RangeReaders;
 use span::{Span, SpanSet, just_above};
 
@@ -68,6 +70,7 @@ pub struct Cache {
     /// How many ranges in flight were asked for at each seq.
     range_loads: BTreeMap<Seq, usize>,
     range_readers: Rare<RangeReaders>,
+    loaded: LoadedFolders,
     hand: usize,
     bytes: usize,
 }
@@ -148,8 +151,11 @@ impl Cache {
 
     /// The cell that a committed change to `id` must be written to, if any.
     pub fn cell_for_change(&mut self, id: &DocId) -> Option<CellIx> {
-        let in_a_range = !self.range_loads.is_empty() || self.is_complete_at(id);
-        if in_a_range { Some(self.intern(id)) } else { self.find(id) }
+        if self.is_in_a_range(id) { Some(self.intern(id)) } else { self.find(id) }
+    }
+
+    fn is_in_a_range(&self, id: &str) -> bool {
+        !self.range_loads.is_empty() || self.is_complete_at(id)
     }
 
     fn is_complete_at(&self, id: &str) -> bool {
@@ -215,9 +221,33 @@ impl Cache {
         self.edit(ix, |cell| cell.pending = value);
     }
 
+    /// Takes a run's write as stored. If no run is likely to read it, it goes at once, unless it has `kept_bytes` or more.
+    pub fn commit_write(&mut self, ix: CellIx, value: Value, version: Seq, kept_bytes: usize) {
+        self[ix].writers -= 1;
+        let cell = &self[ix];
+        let is_last = cell.writers == 0;
+        if is_last
+            && cell.stored.is_none()
+            && cell.pins == 0
+            && cell.is_unlinked()
+            && value.size() < kept_bytes
+            && !self.loaded.may_hold(&cell.id)
+            && !self.is_in_a_range(&cell.id)
+            && self.range_readers.used().is_none_or(|readers| readers.of(&cell.id).next().is_none())
+        {
+            self.set_pending(ix, None);
+            return self.remove(ix);
+        }
+        self.edit(ix, |cell| {
+            (cell.stored, cell.version) = (Some(value), version);
+            cell.pending.take_if(|_| is_last);
+        });
+    }
+
     /// Takes a loaded value, unless the feed has brought a newer one.
     pub fn fill_with(&mut self, ix: CellIx, found: Option<Versioned>) {
         let (version, value) = found.map_or((0, None), |found| (found.version, Some(found.value)));
+        self.loaded.add(&self.cells.get(ix).expect("a cell in use is not evicted").id);
         self.fill(ix, value, version);
     }
 
@@ -249,6 +279,7 @@ impl Cache {
 
     pub fn fill_range(&mut self, range: &IdRange, reverse: bool, page: Page<(DocId, Seq, Json)>) {
         let mut span = Span::of(range);
+        self.loaded.add(&range.prefix);
         match page.items.last().filter(|_| page.more) {
             Some((last, ..)) if reverse => span.from = last.as_str().into(),
             Some((last, ..)) => span.to = just_above(last),
@@ -326,11 +357,15 @@ impl Cache {
             complete.remove_around(&cell.id, held);
         }
         self.edit(ix, |cell| cell.stored = None);
-        let cell = &self[ix];
-        if cell.readers().next().is_none() && cell.node.is_none() && !cell.ledger.listed {
-            self.bytes -= CELL_BYTES + cell.id.len();
-            self.cells.remove(ix);
+        if self[ix].is_unlinked() {
+            self.remove(ix);
         }
+    }
+
+    /// For a cell without values.
+    fn remove(&mut self, ix: CellIx) {
+        self.bytes -= CELL_BYTES + self[ix].id.len();
+        self.cells.remove(ix);
     }
 
     fn edit(&mut self, ix: CellIx, edit: impl FnOnce(&mut Cell)) {

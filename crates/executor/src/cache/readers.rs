@@ -43,6 +43,10 @@ impl Readers {
         true
     }
 
+    pub fn is_empty(&self) -> bool {
+        matches!(self, Self::Few([None, _]))
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = Reader> + '_ {
         let (few, many) = match self {
             Self::Few(few) => (*few, None),

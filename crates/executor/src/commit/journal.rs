@@ -181,7 +181,8 @@ impl Journal {
     }
 
     /// Moves the writes of the wave in flight into the cache, which leaves the view as it is.
-    pub fn commit_runs(&mut self, view: &mut View, seq: Seq) {
+    /// Documents of `kept_bytes` or more stay there in any case.
+    pub fn commit_runs(&mut self, view: &mut View, seq: Seq, kept_bytes: usize) {
         self.sent_bytes = 0;
         self.causes.if_used(|causes| causes.on_commit(seq));
         if let Some(runs) = self.fewer_runs.filter(|runs| self.sent.len() >= *runs) {
@@ -192,12 +193,10 @@ impl Journal {
             self.effects -= run.handled.effects.len() as u64;
             self.effects_committed += run.handled.effects.len() as u64;
             for (ix, value) in run.writes {
-                view.cache_mut().set_stored(ix, value.map(Ok), seq);
-                view.cache_mut()[ix].writers -= 1;
-                if view.cache()[ix].writers == 0 {
-                    view.cache_mut().set_pending(ix, None);
-                    self.causes.if_used(|causes| causes.on_write_committed(&view.cache()[ix].id, seq));
+                if let Some(causes) = self.causes.used_mut().filter(|_| view.cache()[ix].writers == 1) {
+                    causes.on_write_committed(&view.cache()[ix].id, seq);
                 }
+                view.cache_mut().commit_write(ix, value.map(Ok), seq, kept_bytes);
             }
         }
     }

@@ -196,7 +196,10 @@ impl Space {
             }
         }
         self.tally.report_with_wave_if_due(&self.view, cx);
-        self.journal.commit_runs(&mut self.view, seq);
+        // The next write may go as a delta from it.
+        let kept_bytes =
+            if self.view.lease().near.is_none() { cx.config.least_delta_bytes } else { usize::MAX };
+        self.journal.commit_runs(&mut self.view, seq, kept_bytes);
         self.graph.commit_derived(&mut self.view, &wave.derived, undo, seq);
         self.deriver().wake_builds();
         if !wave.writes.is_empty() {

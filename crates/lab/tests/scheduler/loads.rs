@@ -274,3 +274,26 @@ fn a_document_that_changes_while_its_space_opens_is_not_taken_from_the_opening()
     assert_eq!(world.run("p", vec![get("count")]), 5);
     world.finish();
 }
+
+#[test]
+fn written_documents_are_kept_only_once_a_run_has_loaded_from_their_folder() {
+    let mut world = World::default();
+    world.deploy_plain(&["p"]);
+    let write = |world: &mut World, numbers: std::ops::Range<u64>| {
+        let before = world.total(|stats| stats.cache_bytes);
+        numbers.for_each(|number| {
+            world.run("p", vec![Op::Add(number), Op::Pad(500), set(&format!("log/{number}")), Op::Pad(0)]);
+        });
+        world.settle();
+        world.total(|stats| stats.cache_bytes).saturating_sub(before)
+    };
+    write(&mut world, 0..10);
+    assert!(write(&mut world, 10..110) < 10_000);
+    let loads = world.total(|stats| stats.loads);
+    assert_eq!(world.run("p", vec![get("log/7")]), 7);
+    assert_eq!(world.total(|stats| stats.loads), loads + 1);
+    assert!(write(&mut world, 110..210) > 50_000);
+    assert_eq!(world.run("p", vec![get("log/110"), get("log/209")]), 319);
+    assert_eq!(world.total(|stats| stats.loads), loads + 1);
+    world.finish();
+}
