@@ -167,6 +167,11 @@ impl Footprint {
     }
 }
 
+/// Any change conflicts with it.
+pub fn everything_read() -> ReadSet {
+    ReadSet { ranges: vec![IdRange::under("")], all_programs: true, ..ReadSet::default() }
+}
+
 /// Each item once, in order, as `own` makes it.
 fn distinct<T: Copy + Ord, U>(items: &mut [T], own: impl Fn(T) -> U) -> Vec<U> {
     items.sort_unstable();

@@ -227,6 +227,9 @@ pub enum StoredNode {
     Stuck,
 }
 
+/// For each of a wave's updates, its cell and what the ledger said before.
+pub type Undo = SmallVec<[(CellIx, Ledger); 1]>;
+
 /// How a derived value differs from what the store will hold once the waves sent so far commit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Ledger {

@@ -24,7 +24,7 @@ use tidewell_model::trail::Needed;
 use tidewell_model::wave::IdRange;
 use tidewell_model::{DocId, Json, Seq};
 
-pub use cell::{Cell, CellIx, Edge, Edges, JobId, Ledger, Node, Reader, Status, StoredNode, Value};
+pub use cell::{Cell, CellIx, Edge, Edges, JobId, Ledger, Node, Reader, Status, StoredNode, Undo, Value};
 use cells::Cells;
 pub use cells::Chunk;
 use folders::LoadedFolders;
@@ -238,6 +238,11 @@ impl Cache {
             self.set_pending(ix, None);
             return self.remove(ix);
         }
+        self.commit_value(ix, value, version, is_last);
+    }
+
+    /// It takes the place of the pending one, if it `is_last`.
+    pub fn commit_value(&mut self, ix: CellIx, value: Value, version: Seq, is_last: bool) {
         self.edit(ix, |cell| {
             (cell.stored, cell.version) = (Some(value), version);
             cell.pending.take_if(|_| is_last);

@@ -14,7 +14,7 @@ use tidewell_model::hops::Hops;
 use tidewell_model::outbox::Effect;
 use tidewell_model::usage::Counts;
 use tidewell_model::version::{SIXTH, Version};
-use tidewell_model::wave::{Handled, Write};
+use tidewell_model::wave::{Handled, Wave, Write};
 use tidewell_model::{DocId, HashSet, Json, Seq, mark};
 
 use super::causes::Causes;
@@ -35,6 +35,7 @@ pub struct Run {
     pub event: Arc<Event>,
     pub footprint: Footprint,
     pub writes: SmallVec<[(CellIx, Option<Json>); 2]>,
+    /// While it is sent, the wave has the outcome, the effects and the logs.
     pub handled: Handled,
     pub hops: Hops,
     pub losses: Losses,
@@ -88,14 +89,22 @@ impl Journal {
         self.open_bytes >= OPEN_BYTES || self.open.len() >= self.fewer_runs.unwrap_or(OPEN_RUNS)
     }
 
-    pub fn send(&mut self) {
+    /// Gives what the wave is to say of the runs.
+    pub fn send(&mut self) -> Vec<Handled> {
         std::mem::swap(&mut self.sent, &mut self.open);
-
         self.sent_bytes = std::mem::take(&mut self.open_bytes);
+        let take = |Run { handled, .. }: &mut Run| Handled {
+            outcome: std::mem::replace(&mut handled.outcome, Ok(Json::NULL)),
+            effects: std::mem::take(&mut handled.effects),
+            logs: std::mem::take(&mut handled.logs),
+            ..*handled
+        };
+        self.sent.iter_mut().map(take).collect()
     }
 
     /// Puts what is left of a wave that will not commit back before the open runs.
-    pub fn unsend(&mut self) {
+    pub fn unsend(&mut self, wave: &Wave) {
+        self.sent.iter_mut().zip(&wave.handled).for_each(|(run, handled)| run.handled = handled.clone());
         self.open.splice(..0, self.sent.drain(..));
         self.open_bytes += std::mem::take(&mut self.sent_bytes);
     }
@@ -182,23 +191,24 @@ impl Journal {
 
     /// Moves the writes of the wave in flight into the cache, which leaves the view as it is.
     /// Documents of `kept_bytes` or more stay there in any case.
-    pub fn commit_runs(&mut self, view: &mut View, seq: Seq, kept_bytes: usize) {
+    pub fn commit_runs(&mut self, view: &mut View, wave: &Wave, seq: Seq, kept_bytes: usize) {
         self.sent_bytes = 0;
         self.causes.if_used(|causes| causes.on_commit(seq));
         if let Some(runs) = self.fewer_runs.filter(|runs| self.sent.len() >= *runs) {
             self.fewer_runs = Some(runs + runs / 8 + 1).filter(|&runs| runs < OPEN_RUNS);
         }
-        for run in self.sent.drain(..) {
+        for (run, handled) in self.sent.iter_mut().zip(&wave.handled) {
             run.footprint.release(view.cache_mut());
-            self.effects -= run.handled.effects.len() as u64;
-            self.effects_committed += run.handled.effects.len() as u64;
-            for (ix, value) in run.writes {
+            self.effects -= handled.effects.len() as u64;
+            self.effects_committed += handled.effects.len() as u64;
+            for &mut (ix, ref mut value) in &mut run.writes {
                 if let Some(causes) = self.causes.used_mut().filter(|_| view.cache()[ix].writers == 1) {
                     causes.on_write_committed(&view.cache()[ix].id, seq);
                 }
-                view.cache_mut().commit_write(ix, value.map(Ok), seq, kept_bytes);
+                view.cache_mut().commit_write(ix, value.take().map(Ok), seq, kept_bytes);
             }
         }
+        self.sent.clear();
     }
 
     pub fn take_dependents(&mut self, view: &View, mut touched: Touched) -> Vec<Run> {
@@ -242,17 +252,16 @@ impl Journal {
 
 impl Run {
     /// `None` for a timers' event, which is no program's run.
-    pub fn usage(&self, cache: &Cache) -> Option<Counts> {
+    pub fn usage(&self, handled: &Handled, cache: &Cache) -> Option<Counts> {
         let sizes = self
             .writes
             .iter()
             .map(|(ix, value)| cache[*ix].id.len() + value.as_ref().map_or(0, Json::byte_len));
         let counts = Counts {
             runs: 1,
-            failed: self.handled.outcome.as_ref().is_err_and(|error| self.event.is_failed_by(error)).into(),
+            failed: handled.outcome.as_ref().is_err_and(|error| self.event.is_failed_by(error)).into(),
             cpu_micros: self.cpu.as_micros() as u64,
-            requests: self.handled.effects.iter().filter(|it| matches!(it, Effect::Request(_))).count()
-                as u64,
+            requests: handled.effects.iter().filter(|it| matches!(it, Effect::Request(_))).count() as u64,
             bytes_written: sizes.sum::<usize>() as u64,
             ..Counts::default()
         };

@@ -11,7 +11,7 @@ use tidewell_model::feed::Change;
 use tidewell_model::wave::{Verdict, Wave, WaveFate};
 
 use super::oversize::Oversize;
-use crate::cache::{CellIx, Ledger};
+use crate::cache::Undo;
 use crate::rare::Rare;
 use crate::size::{KIB, Size};
 
@@ -26,7 +26,7 @@ const RESEND_AFTER_ERROR: Millis = 100;
 
 pub struct Flight {
     pub wave: Arc<Wave>,
-    pub undo: Vec<(CellIx, Ledger)>,
+    pub undo: Undo,
     /// Some of its runs have been withdrawn, and the others are back in the open wave.
     pub doomed: bool,
     resend_at: Option<Millis>,
@@ -39,7 +39,7 @@ pub struct Waves {
     /// When a wave must go, even with nothing in it.
     send_by: Option<Millis>,
     change_bytes: usize,
-    /// Its deltas may have been the cause, so the next wave has none.
+    /// Its deltas may have been the cause, or that it claimed to have read everything. So the next wave does without either.
     was_last_refused: bool,
 
     /// The store takes no writes until it hears that the followed values are current. But the commit that it waits to
@@ -62,8 +62,15 @@ impl Waves {
         self.flight.as_ref().map_or(self.send_by, |flight| flight.resend_at)
     }
 
-    pub fn doom(&mut self) {
-        self.flight.iter_mut().for_each(|flight| flight.doomed = true);
+    pub fn doom(&mut self) -> &Wave {
+        let flight = self.flight.as_mut().expect("sent runs are in a wave");
+        flight.doomed = true;
+        &flight.wave
+    }
+
+    /// For one that no leader has judged yet.
+    pub fn flight_mut(&mut self) -> &mut Flight {
+        self.flight.as_mut().expect("it has been launched")
     }
 
     /// Whether no wave can commit after a snapshot in which `last` was the last.
@@ -100,7 +107,7 @@ impl Waves {
         self.must_catch_up
     }
 
-    pub fn may_have_deltas(&self) -> bool {
+    pub fn may_take_short_cuts(&self) -> bool {
         !self.was_last_refused
     }
 
@@ -113,7 +120,7 @@ impl Waves {
         self.last_number + 1
     }
 
-    pub fn launch(&mut self, wave: Arc<Wave>, undo: Vec<(CellIx, Ledger)>) {
+    pub fn launch(&mut self, wave: Arc<Wave>, undo: Undo) {
         (self.last_number, self.change_bytes) = (wave.number, 0);
         self.flight = Some(Flight { wave, undo, doomed: false, resend_at: None });
     }

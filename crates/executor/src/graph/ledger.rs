@@ -12,7 +12,7 @@ use tidewell_model::wave::{ALL_STALE, DerivedUpdate, GraphNode, Input, Wave};
 use tidewell_model::{DocId, HashSet, Seq, mark};
 
 use super::{Graph, nearest};
-use crate::cache::{CellIx, Edge, Ledger, Status, StoredNode};
+use crate::cache::{CellIx, Edge, Ledger, Status, StoredNode, Undo};
 use crate::scheduler::Scheduler;
 use crate::size::Size;
 use crate::view::View;
@@ -31,8 +31,8 @@ pub struct CutLimits {
 #[derive(Default)]
 pub struct DerivedPart {
     pub updates: Vec<DerivedUpdate>,
-    /// For each update, its cell and what the ledger said before. The rows of builds come last, and have none.
-    pub undo: Vec<(CellIx, Ledger)>,
+    /// The rows of builds come last among the updates, and have no part in it.
+    pub undo: Undo,
     pub logs: Vec<(DocId, Vec<LogLine>)>,
     pub stale_count: u64,
     pub followed_are_current: bool,
@@ -47,17 +47,16 @@ pub struct DerivedPart {
     items: usize,
 }
 
-impl DerivedPart {
-    /// The cells whose values it carries.
-    pub fn values(&self) -> impl Iterator<Item = CellIx> + '_ {
-        let has_value = |update: &DerivedUpdate| matches!(update, DerivedUpdate::Set { value: Some(_), .. });
-        self.updates
-            .iter()
-            .zip(&self.undo)
-            .filter(move |(update, _)| has_value(update))
-            .map(|(_, (ix, _))| *ix)
-    }
+/// The cells whose values a wave carries.
+pub fn cells_with_values<'a>(
+    updates: &'a [DerivedUpdate],
+    undo: &'a Undo,
+) -> impl Iterator<Item = CellIx> + 'a {
+    let has_value = |update: &DerivedUpdate| matches!(update, DerivedUpdate::Set { value: Some(_), .. });
+    updates.iter().zip(undo).filter(move |(update, _)| has_value(update)).map(|(_, (ix, _))| *ix)
+}
 
+impl DerivedPart {
     /// Counts a mark against the limits, if it fits.
     fn fits_mark(&mut self, bytes: usize) -> bool {
         let fits = self.mark_bytes > 0 && self.items > 0;
@@ -192,10 +191,8 @@ impl Graph {
                     continue;
                 }
             };
-            view.cache_mut().set_stored(ix, value, seq);
-            if !view.cache()[ix].ledger.value_changed {
-                view.cache_mut().set_pending(ix, None);
-            }
+            let is_last = !view.cache()[ix].ledger.value_changed;
+            view.cache_mut().commit_value(ix, value, seq, is_last);
         }
     }
 
@@ -203,7 +200,7 @@ impl Graph {
     pub fn unsend_derived(
         &mut self,
         view: &mut View,
-        undo: Vec<(CellIx, Ledger)>,
+        undo: Undo,
         Wave { derived, derived_logs: logs, .. }: &Wave,
     ) {
         let bytes = self.builds.used_mut().map_or(0, |it| it.put_back(&derived[undo.len()..]));
@@ -274,7 +271,7 @@ impl Graph {
         let were_current = std::mem::replace(&mut self.followers.are_said_current, part.followed_are_current);
         part.has_news =
             was_all_stale || !were_current && part.followed_are_current && !view.triggers().is_empty();
-        part.values().for_each(|ix| view.assert_is_current(ix));
+        cells_with_values(&part.updates, &part.undo).for_each(|ix| view.assert_is_current(ix));
         part
     }
 

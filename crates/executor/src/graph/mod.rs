@@ -62,7 +62,7 @@ pub struct Graph {
     deferred: VecDeque<CellIx>,
 
     /// Cells that the next wave must look at, and the size of what they have to tell.
-    unsent: Vec<CellIx>,
+    unsent: SmallVec<[CellIx; 4]>,
     unsent_bytes: usize,
     /// The last wave has said that any value may be stale.
     is_said_all_stale: bool,

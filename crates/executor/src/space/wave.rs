@@ -10,11 +10,16 @@ use super::{Ending, Space};
 use crate::commit::waves::{Flight, MARKS_LINGER};
 use crate::contention::Contention;
 use crate::context::{Context, Purpose};
-use crate::footprint::Footprint;
+use crate::footprint::{Footprint, everything_read};
 use crate::graph::large_values::too_many_triggers;
-use crate::graph::ledger::{CutLimits, DerivedPart};
+use crate::graph::ledger::{CutLimits, DerivedPart, cells_with_values};
+use crate::lease::Lease;
 use crate::reads::ANSWER_BYTES;
 use crate::view::opening::Start;
+
+fn purpose_of(wave: &Wave) -> Purpose {
+    Purpose::Wave { number: wave.number, takes_turn: wave.takes_turn }
+}
 
 impl Space {
     pub(super) fn has_wave_work(&self, cx: &Context) -> bool {
@@ -70,8 +75,8 @@ impl Space {
         if is_awaited
             || !(self.journal.open().is_empty() && derived.updates.is_empty() && derived.logs.is_empty())
         {
-            let wave = self.launch_wave(cx, derived, keeps_turn);
-            self.send_wave(cx, wave);
+            self.launch_wave(cx, derived, keeps_turn);
+            self.send_new_wave(cx);
         }
     }
 
@@ -82,9 +87,8 @@ impl Space {
         CutLimits { bytes: cx.config.derived_bytes, values, items, awaited, awaited_bytes }
     }
 
-    fn launch_wave(&mut self, cx: &mut Context, derived: DerivedPart, keeps_turn: bool) -> Arc<Wave> {
-        self.journal.send();
-
+    fn launch_wave(&mut self, cx: &mut Context, derived: DerivedPart, keeps_turn: bool) {
+        let handled = self.journal.send();
         let takes_turn = !keeps_turn
             && self
                 .contention
@@ -92,18 +96,13 @@ impl Space {
                 .is_some_and(|it| it.wave_takes_turn(&self.scheduler, cx, self.journal.sent().len()));
         self.graph.forget_confined_lags(&self.view);
         let index_lag = self.graph.index_lag(self.view.cache(), cx.now);
-        let (runs, writes) = (self.journal.sent(), self.journal.last_writes(&self.view, cx.cluster_version));
+        let writes = self.journal.last_writes(&self.view, cx.cluster_version);
         let followed_are_current = derived.followed_are_current;
-        // Values that follow from the writes would be of no state at all, if a change of their inputs came first.
-        let values = (!writes.is_empty()).then(|| Footprint::of_values(derived.values(), self.view.cache()));
         let mut wave = Wave {
             epoch: self.view.lease().epoch,
             number: self.waves.next_number(),
             seen: self.view.seq(),
-            reads: Footprint::read_set(
-                runs.iter().map(|run| &run.footprint).chain(&values),
-                self.view.cache(),
-            ),
+            reads: everything_read(),
             spares_followed: followed_are_current || !self.graph.bear_on_followed(&self.view, &writes),
             asks_to_write: !followed_are_current && self.waves.must_catch_up().is_some_and(|at| at <= cx.now),
             writes,
@@ -113,40 +112,78 @@ impl Space {
             derived: derived.updates,
             stale_count: derived.stale_count,
             followed_are_current,
-            handled: runs.iter().map(|run| run.handled.clone()).collect(),
+            handled,
             derived_logs: derived.logs,
             takes_turn,
             keeps_turn,
             index_lag,
             effort: std::mem::take(&mut self.scheduler.effort),
         };
-        if self.view.lease().near.is_none() && self.waves.may_have_deltas() {
+        if self.view.lease().near.is_none() && self.waves.may_take_short_cuts() {
             let cache = self.view.cache();
             wave.make_deltas(|id| {
                 let stored = cache[cache.find(id)?].stored()?.as_ref()?.as_ref().ok();
                 stored.filter(|it| it.byte_len() >= cx.config.least_delta_bytes)
             });
         }
-        let wave = Arc::new(wave);
-        self.waves.launch(wave.clone(), derived.undo);
-        wave
+        self.waves.launch(Arc::new(wave), derived.undo);
     }
 
-    /// A leader on this lane tells its fate before this returns.
+    /// A leader on this lane has nearly always fed all its changes, and then has none to check the wave's reads against.
+    /// So those are only worked out for a wave that must travel, or that follows a refusal.
+    fn send_new_wave(&mut self, cx: &mut Context) {
+        if self.waves.may_take_short_cuts() {
+            let wave = self.waves.flight_mut().wave.clone();
+            if !self.has_judged_at_once(cx, wave) {
+                let wave = self.name_reads();
+                self.call_for_wave(cx, wave);
+            }
+        } else {
+            let wave = self.name_reads();
+            self.send_wave(cx, wave);
+        }
+    }
+
+    /// For the wave that has just been cut.
+    fn name_reads(&mut self) -> Arc<Wave> {
+        let (Flight { wave, undo, .. }, cache) = (self.waves.flight_mut(), self.view.cache());
+        // Values that follow from the writes would be of no state at all, if a change of their inputs came first.
+        let values = (!wave.writes.is_empty())
+            .then(|| Footprint::of_values(cells_with_values(&wave.derived, undo), cache));
+        let footprints = self.journal.sent().iter().map(|run| &run.footprint).chain(&values);
+        Arc::make_mut(wave).reads = Footprint::read_set(footprints, cache);
+        wave.clone()
+    }
+
     fn send_wave(&mut self, cx: &mut Context, wave: Arc<Wave>) {
-        let purpose = Purpose::Wave { number: wave.number, takes_turn: wave.takes_turn };
+        if !self.has_judged_at_once(cx, wave.clone()) {
+            self.call_for_wave(cx, wave);
+        }
+    }
+
+    fn call_for_wave(&self, cx: &mut Context, wave: Arc<Wave>) {
+        let purpose = purpose_of(&wave);
+        self.view.lease().call(cx, Request::Wave(wave), purpose);
+    }
+
+    /// True if a leader on this lane has taken it, which tells its fate before this returns.
+    fn has_judged_at_once(&mut self, cx: &mut Context, wave: Arc<Wave>) -> bool {
+        let Lease { near: Some(leader), name, .. } = self.view.lease() else { return false };
         let mut feeds = std::mem::take(&mut cx.feeds);
-        let answer = self
-            .view
-            .lease()
-            .near
-            .as_ref()
-            .and_then(|it| it.judge(cx.caller.next_id(), &self.view.lease().name, &wave, &mut feeds));
+        let answer = leader.judge(cx.caller.next_id(), name, &wave, &mut feeds);
+        let is_taken = answer.is_some() || !feeds.is_empty();
         feeds.drain(..).for_each(|feed| self.on_feed(cx, feed));
         cx.feeds = feeds;
-        let Some(answer) = answer else { return self.view.lease().call(cx, Request::Wave(wave), purpose) };
-        mark!("a wave is judged within its stint");
-        self.on_answer(cx, purpose, Ok(answer));
+        match answer {
+            Some(answer) => {
+                mark!("a wave is judged within its stint");
+                self.on_answer(cx, purpose_of(&wave), Ok(answer));
+            }
+            // The feeds may have moved the space on, so it must go as it is.
+            None if is_taken => self.call_for_wave(cx, wave),
+            None => {}
+        }
+        is_taken
     }
 
     pub(super) fn on_wave_answer(&mut self, cx: &Context, number: u64, is_decided: bool) {
@@ -190,8 +227,8 @@ impl Space {
     pub fn on_committed(&mut self, cx: &mut Context, Flight { wave, undo, .. }: &Flight, seq: Seq) {
         cx.stats.waves_committed += 1;
         cx.stats.events_committed += self.journal.sent().len() as u64;
-        for run in self.journal.sent() {
-            if let Some(counts) = run.usage(self.view.cache()) {
+        for (run, handled) in self.journal.sent().iter().zip(&wave.handled) {
+            if let Some(counts) = run.usage(handled, self.view.cache()) {
                 self.tally.count(&self.view, cx, run.event.program.clone(), counts, seq);
             }
         }
@@ -199,7 +236,7 @@ impl Space {
         // The next write may go as a delta from it.
         let kept_bytes =
             if self.view.lease().near.is_none() { cx.config.least_delta_bytes } else { usize::MAX };
-        self.journal.commit_runs(&mut self.view, seq, kept_bytes);
+        self.journal.commit_runs(&mut self.view, wave, seq, kept_bytes);
         self.graph.commit_derived(&mut self.view, &wave.derived, undo, seq);
         self.deriver().wake_builds();
         if !wave.writes.is_empty() {
@@ -219,7 +256,7 @@ impl Space {
     pub fn on_refused(&mut self, cx: &mut Context, Flight { wave, undo, .. }: Flight, fate: WaveFate) {
         mark!("a wave is refused");
         cx.stats.conflicts += 1;
-        self.journal.unsend();
+        self.journal.unsend(&wave);
         self.graph.unsend_derived(&mut self.view, undo, &wave);
         self.reads.withdraw_queries(&mut self.view, &mut self.scheduler, &mut self.watches, None);
         self.waves.on_refused(&wave, fate.verdict, cx.now);

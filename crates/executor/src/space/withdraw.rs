@@ -26,9 +26,8 @@ impl Space {
         });
         let is_touched = |run: &Run| run.footprint.is_touched(&touched);
         if self.journal.sent().iter().any(is_touched) {
-            self.journal.unsend();
             mark!("a change dooms the wave in flight");
-            self.waves.doom();
+            self.journal.unsend(self.waves.doom());
         }
         let withdrawn = self.journal.take_dependents(&self.view, touched);
         if !withdrawn.is_empty() {
