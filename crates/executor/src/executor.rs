@@ -66,12 +66,15 @@ struct Visit {
 }
 
 impl Slot {
-    fn take_stints<R: Runner>(&mut self, cx: &mut Context, engine: &mut Engine<R>, visit: &mut Visit) {
-        while visit.has_work
+    fn may_go_on(&self, visit: &Visit) -> bool {
+        visit.has_work
             && visit.stints > 0
             && !visit.time.is_zero()
             && self.space.demand(self.appetite).is_quick()
-        {
+    }
+
+    fn take_stints<R: Runner>(&mut self, cx: &mut Context, engine: &mut Engine<R>, visit: &mut Visit) {
+        while self.may_go_on(visit) {
             let (left, runs_took) = self.take_stint(cx, engine);
             (visit.has_work, visit.time) = (left != Left::Nothing, visit.time.saturating_sub(runs_took));
             if left == Left::Wave {
@@ -213,12 +216,13 @@ impl<R: Runner> Executor<R> {
         for (at, mut visit) in visits.drain(..).enumerate() {
             let Some(slot) = self.slots.get_mut(visit.id) else { continue };
             trail::follow(slot.space.name());
+            let may_go_on = slot.may_go_on(&visit);
+            visit.has_work &= slot.space.cut_put_off_wave(&mut self.cx, may_go_on) != Some(Left::Nothing);
             slot.take_stints(&mut self.cx, &mut self.engine, &mut visit);
             if visit.has_work && !std::mem::replace(&mut slot.in_rota, true) {
                 self.rota.join(visit.id, slot.space.demand(slot.appetite), now.mono);
             }
-            slot.space.trade(&mut self.spares[at], Trade::GiveBack);
-            self.account(visit.id);
+            self.account_with(visit.id, at);
         }
         self.visits = visits;
     }
@@ -483,11 +487,14 @@ impl<R: Runner> Executor<R> {
 
     /// Takes note of all that a space's last step changed.
     fn account(&mut self, id: SpaceId) {
+        self.account_with(id, 0);
+    }
+
+    /// For a space that has borrowed this one of the spares.
+    fn account_with(&mut self, id: SpaceId, spare: usize) {
         let slot = self.slots.get_mut(id).expect("the space has just been used");
-        for run in slot.space.take_dropped_runs() {
-            self.engine.take(run);
-        }
-        slot.space.trade(&mut self.spares[0], Trade::GiveBack);
+        slot.space.end_dropped_runs(&mut self.engine);
+        slot.space.trade(&mut self.spares[spare], Trade::GiveBack);
         let levels = slot.space.levels();
         levels.replace(std::mem::replace(&mut slot.levels, levels), &mut self.cx);
         if slot.space.has_output() && !std::mem::replace(&mut slot.to_flush, true) {

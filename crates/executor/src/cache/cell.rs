@@ -109,9 +109,13 @@ impl Cell {
         self.readers.iter()
     }
 
+    pub fn has_readers(&self) -> bool {
+        !self.readers.is_empty()
+    }
+
     /// Whether neither a reader nor the graph knows its place.
     pub(super) fn is_unlinked(&self) -> bool {
-        self.readers.is_empty() && self.node.is_none() && !self.ledger.listed
+        !self.has_readers() && self.node.is_none() && !self.ledger.listed
     }
 
     pub fn is_read_by_a_node(&self) -> bool {

@@ -70,6 +70,11 @@ impl Graph {
         !self.unsent.is_empty()
     }
 
+    /// Whether it has nothing to compute, and nothing for a wave.
+    pub fn is_at_rest(&self) -> bool {
+        !(self.has_outdated() || self.has_unsent() || self.followers.has_a_value_to_catch)
+    }
+
     /// Stale marks alone can wait.
     pub fn needs_wave(&self) -> bool {
         self.has_unsent() && (self.unsent_bytes > 0 || self.dirty_count == 0)

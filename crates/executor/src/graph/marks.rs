@@ -7,7 +7,7 @@ use tidewell_model::wave::DerivedValue;
 use tidewell_model::{DocId, Millis, backoff};
 
 use super::{CYCLE, Deriver, nearest};
-use crate::cache::{CellIx, Edge, JobId, Reader, Status, StoredNode};
+use crate::cache::{Cell, CellIx, Edge, JobId, Reader, Status, StoredNode};
 use crate::index::MOST_BATCH;
 use crate::party::Party;
 use crate::scheduler::job::{Job, Losses, Task};
@@ -21,6 +21,12 @@ const QUICK_LOADS_PER_RUN: u16 = 6;
 
 /// Those whom a change reaches, in that order.
 type Disturbed = SmallVec<[(Reader, Status); 4]>;
+
+fn add_readers(all: &mut Disturbed, cell: &Cell, status: Status) {
+    if cell.has_readers() {
+        cell.readers().for_each(|reader| all.push((reader, status)));
+    }
+}
 
 impl Deriver<'_> {
     /// Tells all who read a document that the view of it has changed, or all who read a derived value
@@ -39,8 +45,11 @@ impl Deriver<'_> {
     pub fn disturb_cells(&mut self, cells: &[CellIx], cause: Cause) {
         // Only these go by ids.
         let cache = self.view.cache();
-        let named = if self.watches.is_used() || cache.has_range_readers() { cells } else { &[] };
-        self.tell_all(&Vec::from_iter(named.iter().map(|ix| cache[*ix].id.clone())), cells, cause);
+        if self.watches.is_used() || cache.has_range_readers() {
+            self.tell_all(&Vec::from_iter(cells.iter().map(|ix| cache[*ix].id.clone())), cells, cause);
+        } else {
+            self.tell_all(&[], cells, cause);
+        }
     }
 
     fn disturb_sorted(&mut self, ids: &[DocId], cause: Cause) {
@@ -52,7 +61,7 @@ impl Deriver<'_> {
         self.watches.if_used(|watches| ids.iter().for_each(|id| watches.on_change(self.view, id)));
         let mut readers = Disturbed::new();
         for &ix in cells {
-            self.view.cache()[ix].readers().for_each(|reader| readers.push((reader, Status::Dirty)));
+            add_readers(&mut readers, &self.view.cache()[ix], Status::Dirty);
         }
         if self.view.cache().has_range_readers() {
             readers.extend(self.view.cache().range_readers_of_all(ids).map(|reader| (reader, Status::Dirty)));
@@ -64,14 +73,14 @@ impl Deriver<'_> {
                 self.note_writes(ix, ids);
             }
         }
-        self.spread(readers, cause);
+        self.spread(&mut readers, cause);
     }
 
     pub(super) fn make_dirty(&mut self, ix: CellIx) {
-        self.spread(smallvec![(Reader::Node(ix), Status::Dirty)], Cause::Client);
+        self.spread(&mut smallvec![(Reader::Node(ix), Status::Dirty)], Cause::Client);
     }
 
-    fn spread(&mut self, mut readers: Disturbed, cause: Cause) {
+    fn spread(&mut self, readers: &mut Disturbed, cause: Cause) {
         let hops = Some(if let Cause::Run { hops } = cause { hops } else { Hops::NONE });
         let mut told = 0;
         while let Some(&(reader, status)) = readers.get(told) {
@@ -80,8 +89,10 @@ impl Deriver<'_> {
             crate::testing::note_visit();
             match reader {
                 Reader::Node(ix) if self.graph.mark(self.view, ix, status, hops) == Status::Clean => {
-                    readers.extend(self.view.cache()[ix].readers().map(|reader| (reader, Status::Suspect)));
-                    self.view.fetch_old_value(ix);
+                    if self.view.cache()[ix].has_readers() {
+                        add_readers(readers, &self.view.cache()[ix], Status::Suspect);
+                        self.view.fetch_old_value(ix);
+                    }
                 }
                 Reader::Node(_) => {}
                 _ => self.tell_reader(reader, status, cause),
@@ -145,7 +156,7 @@ impl Deriver<'_> {
         let hops = self.view.node(ix).hops;
         let changed = self.view.cache()[ix].visible() != Some(&value);
         // A reader in the same cycle got that error without reading it, so an equal value says nothing.
-        if changed || value.as_ref() == Some(&*CYCLE) {
+        if self.view.cache()[ix].has_readers() && (changed || value.as_ref() == Some(&*CYCLE)) {
             for reader in self.view.cache()[ix].readers().collect::<SmallVec<[_; 2]>>() {
                 match reader {
                     Reader::Node(reader) => _ = self.graph.mark(self.view, reader, Status::Dirty, hops),

@@ -150,7 +150,9 @@ impl Graph {
 
     /// The next wave goes without them.
     pub fn defer_outdated(&mut self) {
-        self.deferred.append(&mut self.outdated);
+        if !self.outdated.is_empty() {
+            self.deferred.append(&mut self.outdated);
+        }
     }
 
     /// Gives the status that the node had.

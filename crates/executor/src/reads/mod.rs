@@ -149,9 +149,7 @@ impl Reads {
         scheduler.leave_reruns(id);
         let job = scheduler.remove_job(view, id);
         let losses = job.losses();
-        let (Task::Answer(query), _, waiters) = job.into_remains() else {
-            unreachable!("the job is a query's")
-        };
+        let (Task::Answer(query), waiters) = job.into_remains() else { unreachable!("the job is a query's") };
         self.line.forget(id, &query);
         self.equal_calls.forget(id, &query);
         scheduler.wake_all(waiters);

@@ -82,8 +82,8 @@ impl Job {
     }
 
     /// For one that has ended.
-    pub fn into_remains(self) -> (Task, Attempt, Vec<Waiter>) {
-        (self.task, self.attempt, self.waiters)
+    pub fn into_remains(self: Box<Self>) -> (Task, Vec<Waiter>) {
+        (self.task, self.waiters)
     }
 
     pub fn take_waiters(&mut self) -> Vec<Waiter> {

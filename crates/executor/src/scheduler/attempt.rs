@@ -82,7 +82,17 @@ impl Attempt {
     }
 
     /// The limit that it has gone over, if any.
+    #[inline]
     pub fn exceeded(&self, stores_inputs: bool) -> Option<EventError> {
+        let has_read_little = self.value_bytes.max(self.edge_bytes) <= limits::RUN_READ_BYTES
+            && self.id_bytes <= limits::DERIVED_INPUT_BYTES;
+        if has_read_little && self.overlay.is_none() && self.indexing.is_none() {
+            return None;
+        }
+        self.find_exceeded(stores_inputs)
+    }
+
+    fn find_exceeded(&self, stores_inputs: bool) -> Option<EventError> {
         let own_rows = self.indexing.as_deref().filter(|_| self.write_count > 0);
         let private_cpu = self.overlay.as_ref().map_or(Duration::ZERO, |overlay| overlay.cpu)
             + own_rows.map_or(Duration::ZERO, Indexing::cpu);

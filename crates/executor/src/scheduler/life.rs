@@ -20,7 +20,7 @@ impl Scheduler {
             // Only the view can tell.
             Task::Derive(_) => Party::default(),
         };
-        let id = JobId(self.jobs.add(|id| Box::new(Job::new(JobId(id), task, party, losses))));
+        let id = JobId(self.jobs.add(|id| Job::new(JobId(id), task, party, losses)));
         self.line_up(id, first);
         id
     }
@@ -69,7 +69,7 @@ impl Scheduler {
 
     /// True if the job must begin a new attempt.
     pub fn begin_step(&mut self, cx: &Context, id: JobId) -> bool {
-        self.preempted.retain(|other| *other != id);
+        self.forget_preemption(id);
         self.set_aside.handlers.remove(&id);
         let is_to_leave = self
             .scouts
@@ -92,6 +92,12 @@ impl Scheduler {
         self.preempted.push_back(id);
         self.notice_long_run(view, id);
         self.line_up_as_long(id);
+    }
+
+    fn forget_preemption(&mut self, id: JobId) {
+        if !self.preempted.is_empty() {
+            self.preempted.retain(|other| *other != id);
+        }
     }
 
     /// The one that has waited longest.
@@ -139,10 +145,10 @@ impl Scheduler {
 
     /// Throws a job's attempt away.
     pub fn spoil(&mut self, view: &mut View, id: JobId) {
+        self.forget_preemption(id);
         let job = self.jobs.get_mut(id.0).expect("the job has not ended");
         let attempt = std::mem::take(&mut job.attempt);
         self.dropped_runs.extend(job.paused.take());
-        self.preempted.retain(|other| *other != id);
         job.needs.clear();
         job.to_index.clear();
         (job.spoiled, job.slices) = (true, 0);
@@ -184,11 +190,15 @@ impl Scheduler {
         self.bequeath(view, id);
         let mut job = self.jobs.remove(id.0).expect("a job ends once");
         self.resting.forget(id, &job.wait);
-        self.dropped_runs.extend(job.paused.take());
-        self.preempted.retain(|other| *other != id);
+        if let Some(run) = job.paused.take() {
+            self.dropped_runs.push(run);
+        }
+        self.forget_preemption(id);
         view.release_reads(id, &job.attempt.reads);
         job.held_cells.if_used(|cells| cells.iter().for_each(|ix| view.cache_mut().unpin(*ix)));
-        self.end_private_jobs(view, job.attempt.overlay.take());
+        if job.attempt.overlay.is_some() {
+            self.end_private_jobs(view, job.attempt.overlay.take());
+        }
         match job.task {
             Task::Derive(ix) => {
                 self.unasked -= usize::from(job.is_unasked);
@@ -220,6 +230,9 @@ impl Scheduler {
 
     /// Those who have waited for a costly value get to read it before a handler can change it again.
     pub fn hand_over(&mut self, job: &mut Job) {
+        if job.waiters.is_empty() {
+            return;
+        }
         for waiter in job.waiters.iter().filter(|_| job.is_long) {
             if let Some(reader) = self.claim(*waiter).filter(|waiter| !waiter.is_writer()) {
                 reader.is_long = true;

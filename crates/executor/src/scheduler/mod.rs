@@ -147,6 +147,11 @@ impl Scheduler {
         self.jobs.is_empty() && self.queue.is_empty()
     }
 
+    /// Whether a step would find nothing to do here, not even to hand in a count.
+    pub fn is_at_rest(&self) -> bool {
+        self.is_idle() && !self.portion.is_used() && !self.reruns.is_used() && self.withdrawn_runs == 0
+    }
+
     pub fn bytes(&self) -> usize {
         self.queue.bytes()
             + self.queue.table_bytes()
@@ -174,9 +179,9 @@ impl Scheduler {
         }
     }
 
-    /// The paused runs that no job will resume.
-    pub fn take_dropped_runs(&mut self) -> impl Iterator<Item = RunKey> + '_ {
-        self.dropped_runs.drain(..)
+    /// A paused run that no job will resume.
+    pub fn take_dropped_run(&mut self) -> Option<RunKey> {
+        self.dropped_runs.pop()
     }
 
     /// The oldest first.

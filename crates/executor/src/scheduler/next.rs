@@ -56,6 +56,9 @@ impl Scheduler {
 
     /// Whether its next step may be of a run that has used up several time slices, or waits for a place to.
     pub fn has_long_run(&self) -> bool {
+        if self.jobs.is_empty() && !self.long.is_used() {
+            return false;
+        }
         let has_short_work =
             self.queue.has_startable() || !self.ready_writers.is_empty() || self.pace.closing_since.is_some();
         if self.is_long_run_due() || self.has_ready_long_run() && !has_short_work {
@@ -221,7 +224,7 @@ impl Scheduler {
     /// Values that nobody waits for leave the places for long runs to others, once their program has a few under way.
     /// This is the one of those that gets the job's step instead.
     pub fn stands_in_for(&self, id: JobId) -> Option<JobId> {
-        let job = Some(&self[id]).filter(|job| !job.demanded)?;
+        let job = Some(&self[id]).filter(|job| !job.demanded && self.preempted.len() >= LONG_RUNS)?;
         let is_alike = |other: &JobId| self[*other].party == job.party && !self[*other].demanded;
         let mut alike = self.preempted.iter().copied().filter(is_alike);
         alike.next().filter(|_| 1 + alike.count() >= LONG_RUNS)

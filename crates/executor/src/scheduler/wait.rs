@@ -148,7 +148,10 @@ impl Scheduler {
         hash: CodeHash,
     ) -> Option<Arc<Code>> {
         let job = self.jobs.get_mut(id.0).expect("the job has not ended");
-        let mut loads = Vec::from_iter(find_seed(&mut self.seeds_ahead, &self.queue, view, id, job));
+        let mut loads = Vec::new();
+        if let Some(seed) = find_seed(&mut self.seeds_ahead, &self.queue, view, id, job) {
+            loads.push(seed);
+        }
         job.code = job.code.take().filter(|code| code.hash == hash).or_else(|| cx.code(runner, &hash));
         if job.code.is_none() {
             loads.push(Want::Code(hash));

@@ -113,15 +113,16 @@ impl Space {
         self.scheduler.repay_writers(id, &output.outcome, cx.now);
         let has_run_long = self.scheduler.runs_long(id);
         let cpu = self.scheduler[id].cpu();
-        let job = self.scheduler.remove_job(&mut self.view, id);
+        let mut job = self.scheduler.remove_job(&mut self.view, id);
         let (has_new_seed, has_waited, losses) = (job.has_new_seed(), job.has_waited(), job.losses());
         let (run_cpu, spent) = (job.run_cpu(), Some(job.holding().spent(cpu)));
-        let (Task::Handle(event), mut attempt, waiters) = job.into_remains() else {
+        let footprint = job.attempt_mut().take_footprint(self.view.cache_mut());
+        let written = std::mem::take(&mut job.attempt_mut().writes);
+        let (Task::Handle(event), waiters) = job.into_remains() else {
             unreachable!("the job is a handler's")
         };
         output.effects.extend((has_new_seed && output.outcome.is_err()).then(|| seed_to_keep(cx, &event)));
-        let footprint = attempt.take_footprint(self.view.cache_mut());
-        let nearer_cause = self.nearer_cause(&event, &footprint, &attempt.writes, &output);
+        let nearer_cause = self.nearer_cause(&event, &footprint, &written, &output);
         let hops = nearer_cause.unwrap_or(event.hops);
         let waited_until = (has_waited || has_run_long).then_some(cx.now);
         let was_parked = self.scheduler.queue.on_finished(&event.program, waited_until, cpu, cx.now);
@@ -144,7 +145,7 @@ impl Space {
             cpu: run_cpu,
             size,
         };
-        self.show_writes(&mut run, attempt.writes);
+        self.show_writes(&mut run, written);
         let Run { event, footprint, handled, writes, .. } = &run;
         footprint.cells().iter().take(CELLS_IN_A_TRAIL).for_each(|&ix| self.view.cache().leave_trail(ix));
         self.scheduler.charge_to_portion(&self.view, cx, event, handled.effects.len() + writes.len());
@@ -175,7 +176,10 @@ impl Space {
     /// If the run has succeeded, lays its writes over the cache, and tells what has read them.
     fn show_writes(&mut self, run: &mut Run, writes: Writes) {
         let mut changed = SmallVec::<[_; 4]>::new();
-        for write in writes.into_iter().filter(|_| run.handled.outcome.is_ok()) {
+        if run.handled.outcome.is_err() {
+            return;
+        }
+        for write in writes {
             run.size += write.size();
             let ix = self.view.cache_mut().intern(&write.0);
             if self.journal.lay_over(&mut self.view, ix, write.1.clone(), run.hops) {

@@ -35,6 +35,7 @@ impl Space {
             last_active: cx.now,
             evicts_from: 0,
             releasing: false,
+            is_at_wave: false,
             has_logged_unreadable: false,
             view: View::new(Lease { id, name, epoch, near: cx.near.clone() }),
             scheduler: Scheduler::default(),
@@ -97,7 +98,7 @@ impl Space {
             self.answerer().refuse_queries(cx);
         }
         self.gate.close(cx);
-        let mut runs = Vec::from_iter(self.take_dropped_runs());
+        let mut runs = Vec::from_iter(std::iter::from_fn(|| self.scheduler.take_dropped_run()));
         runs.extend(self.scheduler.jobs().filter_map(|job| job.paused()));
         cx.litter.extend(self.view.into_cache().into_litter());
         runs

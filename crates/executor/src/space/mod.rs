@@ -34,6 +34,7 @@ mod wave;
 mod withdraw;
 
 use tidewell_model::backlog::Waits;
+use tidewell_model::run::Runner;
 use tidewell_model::{Epoch, Millis, Name};
 
 use crate::buffers::Trade;
@@ -43,7 +44,7 @@ use crate::commit::quota::Quota;
 use crate::commit::waves::Waves;
 use crate::contention::Contention;
 use crate::context::Context;
-use crate::engine::RunKey;
+use crate::engine::Engine;
 use crate::gate::Gate;
 use crate::graph::{Deriver, Graph};
 use crate::rare::Rare;
@@ -96,6 +97,8 @@ pub struct Space {
     last_active: Millis,
     evicts_from: Millis,
     releasing: bool,
+    /// Its last stint has put a wave off.
+    is_at_wave: bool,
     has_logged_unreadable: bool,
 
     view: View,
@@ -139,8 +142,10 @@ impl Space {
         }
     }
 
-    pub fn take_dropped_runs(&mut self) -> impl Iterator<Item = RunKey> + '_ {
-        self.scheduler.take_dropped_runs()
+    pub fn end_dropped_runs<R: Runner>(&mut self, engine: &mut Engine<R>) {
+        while let Some(run) = self.scheduler.take_dropped_run() {
+            engine.take(run);
+        }
     }
 
     pub fn check_invariants(&self) {

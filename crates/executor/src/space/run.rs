@@ -342,7 +342,7 @@ impl Space {
             }
             Step::Preempted(paused) => {
                 self.scheduler.on_preempted(&mut self.view, id, engine.keep_preempted(paused));
-                self.reads.let_a_query_lead(&mut self.scheduler, id, cx.now);
+                self.reads.if_used(|reads| reads.let_a_query_lead(&mut self.scheduler, id, cx.now));
                 return Progress::Preempted;
             }
             // It starts anew, with its event's right time.

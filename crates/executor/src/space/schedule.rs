@@ -58,7 +58,7 @@ impl Space {
             && self.ending.is_none()
         {
             // A place that has been given up must be free before another run asks for it.
-            self.scheduler.take_dropped_runs().for_each(|run| drop(engine.take(run)));
+            self.end_dropped_runs(engine);
             let before = engine.runner.time_spent();
             progress = self.step(cx, engine);
             let (step_cost, least) = match progress {
@@ -117,6 +117,7 @@ impl Space {
             {
                 self.derive_one(false);
             } else if self.scheduler.pace.spent() < self.budget() / 2
+                && self.graph.has_outdated()
                 && self.graph.may_derive_now(&self.scheduler, cx)
             {
                 self.derive_ahead_of_readers(!was_closing);
@@ -125,7 +126,8 @@ impl Space {
         // A preempted run may be waiting for the memory of another, so none may be left standing.
         let preempted = || self.scheduler.others_preempted();
         let others_preempted = preempted().count();
-        if others_preempted > usize::from(self.handlers_may_run())
+        if others_preempted > 0
+            && others_preempted > usize::from(self.handlers_may_run())
             && preempted().any(|id| self.scheduler[id].is_writer())
         {
             return self.resume_preempted(cx, engine);
@@ -137,22 +139,24 @@ impl Space {
             return progress;
         }
         let writes_wait =
-            self.contention.holds_turn() || closing_for.is_some() && !self.journal.open().is_empty();
-        if self.may_rerun(cx.now, false) && self.scheduler.reruns_owe_nothing() && !writes_wait {
+            || self.contention.holds_turn() || closing_for.is_some() && !self.journal.open().is_empty();
+        if self.may_rerun(cx.now, false) && self.scheduler.reruns_owe_nothing() && !writes_wait() {
             return self.rerun_next(cx, engine);
         }
-        if (closing_for.is_some() || self.scheduler.readers_go_first(cx, self.can_run_handler(cx)))
+        let can_run_handler = closing_for.is_none() && self.can_run_handler(cx);
+        if (closing_for.is_some() || self.scheduler.readers_go_first(cx, can_run_handler))
             && let Some(job) = self.scheduler.pop_reader()
         {
             return self.step_job(cx, engine, job);
         }
         if closing_for.is_some() {
-            let derives = self.graph.may_derive_now(&self.scheduler, cx)
+            let derives = self.graph.has_outdated()
+                && self.graph.may_derive_now(&self.scheduler, cx)
                 && (self.derive_one(true) || self.derive_one(false));
             let more_to_do = derives || self.wake_parked_queries(true);
             return if more_to_do { Progress::Little } else { self.end_closing(cx, engine) };
         }
-        if !self.can_run_handler(cx) {
+        if !can_run_handler {
             return match self.may_rerun(cx.now, false) {
                 true => self.rerun_next(cx, engine),
                 false => self.step_long_run(cx, engine).unwrap_or(Progress::None),
@@ -270,12 +274,24 @@ impl Space {
             return self.rerun_next(cx, engine);
         }
         if cx.puts_waves_off {
+            self.is_at_wave = true;
             return Progress::AtWave;
         }
+        if self.close_with_wave(cx) == Left::Nothing { Progress::None } else { Progress::Little }
+    }
+
+    /// Takes the step that a stint has put off, if it `may`, and unless a feed has come since.
+    pub fn cut_put_off_wave(&mut self, cx: &mut Context, may: bool) -> Option<Left> {
+        (std::mem::take(&mut self.is_at_wave) && may).then(|| self.close_with_wave(cx))
+    }
+
+    fn close_with_wave(&mut self, cx: &mut Context) -> Left {
         self.graph.defer_outdated();
         self.scheduler.pace.end_closing(self.budget(), cx.now);
         self.cut_wave(cx);
-        Progress::Little
+        let has_other_parts = self.contention.is_used() || self.reads.is_used() || self.watches.is_used();
+        let is_at_rest = self.scheduler.is_at_rest() && self.graph.is_at_rest() && self.journal.is_empty();
+        if is_at_rest && self.waves.is_quiet() && !has_other_parts { Left::Nothing } else { Left::Anything }
     }
 
     /// Eviction may have freed the memory for a run, or woken one.
@@ -307,11 +323,10 @@ impl Space {
     }
 
     fn may_rerun(&self, now: Millis, ends_closing: bool) -> bool {
-        let has_writers = self.scheduler.queue.busy > 0 || !self.journal.is_empty();
-
+        let has_writers = || self.scheduler.queue.busy > 0 || !self.journal.is_empty();
         self.scheduler.ready_reruns() > 0
             && (ends_closing || !self.reruns_await_closing() || self.rerun_that_must_go_on().is_some())
-            && (!has_writers || self.scheduler.reruns_have_time(now, ends_closing))
+            && (!has_writers() || self.scheduler.reruns_have_time(now, ends_closing))
     }
 
     /// They would only wait for the indexes and values that the open wave's runs have put out of date.
