@@ -14,7 +14,7 @@ use tidewell_model::index::IndexQuery;
 use tidewell_model::program::Code;
 use tidewell_model::run::{Blocked, Entry, Host, ListQuery, RunSpec, Runner, Step};
 use tidewell_model::wave::DerivedValue;
-use tidewell_model::{DocId, Json, Name};
+use tidewell_model::{DocId, Epoch, Json, Name};
 use tidewell_sandbox::{Compiling, Config, Sandbox};
 
 #[global_allocator]
@@ -193,4 +193,8 @@ impl Host for Documents {
     }
 
     fn note_user_read(&mut self) {}
+
+    fn lease(&self) -> Option<Epoch> {
+        Some(Epoch::default())
+    }
 }

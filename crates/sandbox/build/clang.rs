@@ -100,6 +100,7 @@ fn header() -> Result<String> {
     writeln!(text, "#define MOST_SLOTS {}", abi::MOST_SLOTS)?;
     writeln!(text, "#define MOST_PLACES {}", abi::MOST_PLACES)?;
     writeln!(text, "#define HEAT_ENTRIES {}", abi::HEAT_ENTRIES)?;
+    writeln!(text, "#define MADE_TEXT_BYTES {}", abi::MADE_TEXT_BYTES)?;
     writeln!(text, "#define STACK_BYTES {}", abi::STACK_BYTES)?;
     writeln!(text, "#define SHAPE_SLOTS {}", abi::SHAPE_SLOTS)?;
     writeln!(text, "#define VALUE_NESTING {}", abi::VALUE_NESTING)?;

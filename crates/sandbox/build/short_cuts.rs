@@ -30,6 +30,7 @@ pub const REPLACED: &[&str] = &[
     "js_new_string8_len",
     "js_string_concat",
     "js_compile_regexp",
+    "JS_EvalObject",
     "JS_TryGetPropertyInt64",
     "js_array_cmp_generic",
     "JS_IsInstanceOf",

@@ -99,6 +99,7 @@ static size_t exchange(int call, const void *arguments, size_t length) {
 #include "hot/steps.h"
 #include "hot/pattern_stencils.h"
 #include "hot/pattern_steps.h"
+#include "made.h"
 
 // The host answers this with a trap, so no catch or finally block runs.
 static void report_stack(void) {

@@ -25,6 +25,9 @@ pub const VALUE_NESTING: usize = 64;
 /// The name of the program's module in the engine's stack traces.
 pub const MODULE_NAME: &str = "program.js";
 
+/// Code that is made from a longer text is not kept.
+pub const MADE_TEXT_BYTES: usize = 16 << 10;
+
 /// How many functions one run can count heat for.
 pub const HEAT_ENTRIES: usize = 1024;
 /// The most parameters and variables that a compiled function has, and the most operands that it holds at once.
@@ -128,6 +131,7 @@ numbered! {
         Loaded,
         Library,
         Steps,
+        Made,
         // The course of a run.
         Begin,
         Return,

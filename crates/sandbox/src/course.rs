@@ -153,10 +153,16 @@ pub async fn run(pool: Arc<Pool>, job: Job, mailbox: Arc<Mailbox>) -> Ending {
         return Box::pin(hot::describe(&pool, &job, order, mailbox)).await;
     }
     let (mut machine, prepared) = load(&pool, job, mailbox).await?;
-    match machine.run().job.task {
+    let ending = match machine.run().job.task {
         Task::Prepare => Ok((Json::NULL, Vec::new())),
         _ => perform(&pool, &mut machine, &prepared).await,
+    };
+    if let Some(made) = machine.run().made.take_if(|it| it.has_news() && ending.is_ok()) {
+        let (job, mailbox) = (machine.run().job.with(Task::Prepare), machine.run().mailbox.clone());
+        drop(machine);
+        Box::pin(made.keep(&pool, job, mailbox)).await;
     }
+    ending
 }
 
 /// Each document has a fresh module, so that its entry cannot depend on which others share its batch.

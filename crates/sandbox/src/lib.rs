@@ -10,6 +10,7 @@
 //! - `calls` answers the guest: all of `ctx`, and every limit but time and memory.
 //! - `value` moves JSON across.
 //! - `hot` compiles the functions that runs spend their time in.
+//! - `made` keeps the bytecode that a space's runs make from text.
 
 mod abi;
 mod calls;
@@ -20,6 +21,7 @@ mod fiber;
 mod growth;
 mod hot;
 mod machine;
+mod made;
 mod mailbox;
 mod runner;
 mod stack;
@@ -54,7 +56,7 @@ pub struct Config {
     /// How many runners will be in use. They share `paused_bytes` equally.
     pub threads: usize,
     /// The memory for evaluated modules. A small one takes about 10 KB, with its code. Those that take over a
-    /// sixteenth have as much again.
+    /// sixteenth have as much again, and the code that runs make from text has an eighth.
     pub code_cache_bytes: usize,
     /// No run starts while those that are paused hold more memory than this.
     pub paused_bytes: usize,
@@ -97,7 +99,7 @@ struct Shared {
 
 impl Sandbox {
     pub fn new(config: Config) -> Result<Self> {
-        let blueprint = machine::Blueprint::new(config.secret)?;
+        let blueprint = machine::Blueprint::new(config.secret, made::Kept::new(config.code_cache_bytes / 8))?;
         let ticker = ticker::Ticker::start(blueprint.engine())?;
         let modules = course::Modules::new(config.code_cache_bytes);
         let (hot, workers, renewals, pools) = Default::default();

@@ -129,6 +129,11 @@ impl Letters {
     }
 }
 
+pub async fn end_slice() {
+    let mut has_paused = false;
+    poll_fn(|_| if mem::replace(&mut has_paused, true) { Poll::Ready(()) } else { Poll::Pending }).await
+}
+
 pub async fn wait_to_grow(mailbox: &Mailbox) {
     poll_fn(|_| match &mut mailbox.lock().size {
         Size::MayGrow => Poll::Ready(()),

@@ -13,7 +13,7 @@ use tidewell_model::program::{Code, Program};
 use tidewell_model::request::QueryCall;
 use tidewell_model::run::{Blocked, Entry, Host, ListQuery, RunSpec, Runner};
 use tidewell_model::wave::{DerivedValue, IdRange};
-use tidewell_model::{DocId, Json, Name, Seq};
+use tidewell_model::{DocId, Epoch, Json, Name, Seq};
 
 use super::listings::Listings;
 use super::short_runs::{LONG_ENOUGH, MOST_BYTES, MOST_ROWS, output_of};
@@ -25,6 +25,7 @@ use crate::size::Size;
 
 pub struct QueryErrand {
     pub departure: Departure,
+    pub epoch: Epoch,
     pub snapshot: Arc<dyn Snapshot>,
     pub program: Program,
     pub code: Arc<Code>,
@@ -71,6 +72,7 @@ impl QueryErrand {
             }
             let (snapshot, sound, reads) = (&*self.snapshot, &mut sound, SnapshotReads::default());
             let mut host = SnapshotHost {
+                epoch: self.epoch,
                 snapshot,
                 sound,
                 reads,
@@ -96,6 +98,7 @@ impl QueryErrand {
 
 /// It blocks to decline.
 struct SnapshotHost<'a> {
+    epoch: Epoch,
     snapshot: &'a dyn Snapshot,
     /// The indexes that are known to have failed on no document.
     sound: &'a mut BTreeSet<DocId>,
@@ -147,6 +150,10 @@ impl RowSource for SnapshotHost<'_> {
 }
 
 impl Host for SnapshotHost<'_> {
+    fn lease(&self) -> Option<Epoch> {
+        Some(self.epoch)
+    }
+
     fn get(&mut self, id: &DocId) -> Result<Option<DerivedValue>, Blocked> {
         if id.is_derived() { Err(Blocked) } else { Ok(self.row(id)?.map(Ok)) }
     }

@@ -144,7 +144,14 @@ impl Publisher<'_> {
             self.view.lease().send_errand(
                 cx,
                 name.clone(),
-                Work::Queries(QueryErrand { departure, snapshot, program, code, calls }),
+                Work::Queries(QueryErrand {
+                    departure,
+                    epoch: self.view.lease().epoch,
+                    snapshot,
+                    program,
+                    code,
+                    calls,
+                }),
             );
         }
     }

@@ -13,7 +13,7 @@ use crate::outbox::Effect;
 use crate::program::Code;
 use crate::request::QueryCall;
 use crate::wave::DerivedValue;
-use crate::{CodeHash, DocId, Json, Name, Text};
+use crate::{CodeHash, DocId, Epoch, Json, Name, Text};
 
 /// What to run, and where.
 #[derive(Clone, Copy, Debug)]
@@ -87,6 +87,10 @@ pub trait Host {
     fn note_user_read(&mut self);
     fn seeding(&self) -> Seeding {
         Seeding::Cluster
+    }
+    /// The lease under which the run takes place. Without one, the code that it makes from text is not kept.
+    fn lease(&self) -> Option<Epoch> {
+        None
     }
     /// Rises by the time that a read has spent on a load, in place of blocking. The run is not charged for it.
     fn time_loading(&self) -> Duration {

@@ -67,7 +67,7 @@ static JSValue js_compile_regexp(JSContext *realm, JSValueConst source, JSValueC
     for (uint32_t at = 0; at < text->len; at += 1 + text->len / 32) hash = hash * 31 + string_get(text, at);
     typeof(*remembered) *entry = &remembered[hash % REMEMBERED_PATTERNS];
     if (!js_strict_eq(realm, entry->source, source) || !js_strict_eq(realm, entry->flags, flags)) {
-        JSValue code = engine_js_compile_regexp(realm, source, flags);
+        JSValue code = compile_pattern(source, flags);
         if (JS_IsException(code)) return code;
         set_value(realm, &entry->source, js_dup(source)), set_value(realm, &entry->flags, js_dup(flags));
         set_value(realm, &entry->code, code);

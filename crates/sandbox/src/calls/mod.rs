@@ -29,6 +29,7 @@ use tidewell_model::{EventError, EventErrorCode, Json};
 pub use self::job::{Job, Task};
 pub use self::refusal::{Refusal, exceeded, out_of_memory, out_of_stack};
 use crate::abi::{Call, Tag};
+use crate::made::{Kept, Made};
 use crate::mailbox::Mailbox;
 use crate::stack;
 use crate::value::{Arguments, Bound, Reply, Views};
@@ -48,6 +49,7 @@ pub struct Run {
     pub input: Bytes,
     /// Its description of hot functions.
     pub steps: Vec<u8>,
+    pub made: Option<Box<Made>>,
     /// The guest has neither learnt anything about this run nor done anything in it but log.
     pub is_untouched: bool,
     /// To be set if the module that is being evaluated logs or asks anything of this run.
@@ -74,6 +76,7 @@ impl Run {
             mailbox,
             input: Bytes::new(),
             steps: Vec::new(),
+            made: None,
             is_untouched: true,
             module_needs_a_run: None,
             must_wait: false,
@@ -95,7 +98,7 @@ impl Run {
     }
 
     /// Writes the reply to `tape`, where none means `undefined`. Returns whether the guest may go on.
-    pub fn answer(&mut self, call: Call, arguments: &[u8], tape: &mut Vec<u8>) -> bool {
+    pub fn answer(&mut self, call: Call, arguments: &[u8], tape: &mut Vec<u8>, kept: &Kept) -> bool {
         if let Some(failure) = &mut self.failure {
             let trace = Arguments::new(arguments).string("").ok().filter(|_| call == Call::Stack);
             failure.stack = trace.and_then(|trace| stack::in_source(&self.job.code, &trace));
@@ -111,6 +114,7 @@ impl Run {
                 self.steps.extend_from_slice(arguments)
             }
             Call::Steps => return false,
+            Call::Made => tape.extend_from_slice(self.made(kept).map_or(&[], |it| it.bytecode(arguments))),
             Call::Library => match arguments.first().and_then(|&number| LIBRARIES.get(usize::from(number))) {
                 Some(bytecode) => tape.extend_from_slice(bytecode),
                 None => return false,
@@ -133,6 +137,15 @@ impl Run {
             }
         }
         true
+    }
+
+    fn made(&mut self, kept: &Kept) -> Option<&mut Made> {
+        self.is_untouched = false;
+        if self.made.is_none() {
+            let lease = self.mailbox.lock().host().lease()?;
+            self.made = Some(Box::new(Made::new(kept, &self.job, lease)));
+        }
+        self.made.as_deref_mut()
     }
 
     fn refuse(&mut self, refusal: Refusal, tape: &mut Vec<u8>) -> bool {
@@ -232,6 +245,7 @@ impl Run {
             | Call::Bytecode
             | Call::Library
             | Call::Steps
+            | Call::Made
             | Call::TakeReply
             | Call::Loaded
             | Call::Stack => {}

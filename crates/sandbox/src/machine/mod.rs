@@ -27,6 +27,7 @@ use crate::abi::{self, CARD_TABLE_BYTES, Call, HEAT_ENTRIES, INITIAL_MEMORY_BYTE
 use crate::calls::{Job, Run, out_of_memory, out_of_stack};
 use crate::fiber::{self, FiberStack};
 use crate::hot::Compiled;
+use crate::made::Kept;
 use crate::mailbox::{self, Mailbox};
 
 /// To grow by more than this, a run waits for its turn.
@@ -41,10 +42,11 @@ pub struct Blueprint {
     secret: [u8; 32],
     /// How many places the engine's own functions take.
     pub table_size: u32,
+    pub kept: Arc<Kept>,
 }
 
 impl Blueprint {
-    pub fn new(secret: [u8; 32]) -> anyhow::Result<Self> {
+    pub fn new(secret: [u8; 32], kept: Kept) -> anyhow::Result<Self> {
         let mut config = abi::engine_config();
         config.async_stack_size(fiber::BYTES).max_wasm_stack(fiber::GUEST_BYTES);
         let engine = Engine::new(&config)?;
@@ -57,8 +59,13 @@ impl Blueprint {
         linker.func_wrap_async("tidewell", "wait", |caller, ()| Box::new(wait(caller)))?;
         // wasi-libc imports a few system calls, for messages that only a broken engine prints.
         linker.define_unknown_imports_as_traps(&module)?;
-        let mut blueprint =
-            Self { guest: linker.instantiate_pre(&module)?, base: Arc::new([]), secret, table_size: 0 };
+        let mut blueprint = Self {
+            guest: linker.instantiate_pre(&module)?,
+            base: Arc::new([]),
+            secret,
+            table_size: 0,
+            kept: Arc::new(kept),
+        };
         let machine = Machine::new(&blueprint).context("starting the sandbox")?;
         let memory = machine.memory.data(&machine.store);
         let end = memory.iter().rposition(|&byte| byte != 0).context("the engine has no data")? + 1;
@@ -84,13 +91,14 @@ pub enum Export {
     Load,
     Run,
     DescribeHot,
+    CompileMade,
 }
 
 pub struct Machine {
     store: Store<State>,
     memory: Memory,
     stack_pointer: Global,
-    exports: [TypedFunc<(), ()>; 5],
+    exports: [TypedFunc<(), ()>; 6],
     instance: Instance,
     table: Table,
     table_size: u64,
@@ -113,8 +121,8 @@ pub struct Machine {
     image_bytes: usize,
 }
 
-#[derive(Default)]
 struct State {
+    kept: Arc<Kept>,
     memory: Option<Memory>,
     run: Option<Run>,
     /// The last reply to the guest. It is kept from run to run for its capacity.
@@ -126,7 +134,15 @@ struct State {
 
 impl Machine {
     fn new(blueprint: &Blueprint) -> anyhow::Result<Self> {
-        let mut store = Store::new(blueprint.engine(), State::default());
+        let state = State {
+            kept: blueprint.kept.clone(),
+            memory: None,
+            run: None,
+            reply: Vec::new(),
+            may_owe_marks: false,
+            fiber_stack: FiberStack::default(),
+        };
+        let mut store = Store::new(blueprint.engine(), state);
         store.limiter_async(|state| state);
         store.epoch_deadline_callback(|mut store| {
             let slice_end = store.data().run.as_ref().and_then(|run| run.mailbox.lock().slice_end);
@@ -148,6 +164,7 @@ impl Machine {
             export("load")?,
             export("run")?,
             export("describe_hot")?,
+            export("compile_made")?,
         ];
         store.data_mut().memory = Some(memory);
         let (base, secret) = (blueprint.base.clone(), blueprint.secret);
@@ -302,7 +319,7 @@ fn answer(
 ) -> wasmtime::Result<u32> {
     let invalid = || format_err!("an invalid call");
     let memory = caller.data().memory.ok_or_else(invalid)?;
-    let (memory, State { run, reply, fiber_stack, .. }) = memory.data_and_store_mut(&mut caller);
+    let (memory, State { run, reply, fiber_stack, kept, .. }) = memory.data_and_store_mut(&mut caller);
     let call = Call::from_number(call as usize).ok_or_else(invalid)?;
     // Each export starts with one of these.
     if let (Call::Input | Call::Begin, Some(run)) = (call, &run) {
@@ -313,7 +330,7 @@ fn answer(
         let arguments = memory.get(arguments as usize..).and_then(|rest| rest.get(..length as usize));
         reply.clear();
         let (run, arguments) = (run.as_mut().ok_or_else(invalid)?, arguments.ok_or_else(invalid)?);
-        wasmtime::ensure!(run.answer(call, arguments, reply), "the run has failed");
+        wasmtime::ensure!(run.answer(call, arguments, reply, kept), "the run has failed");
     }
     if !reply.is_empty() && reply.len() <= capacity as usize {
         cards::write(memory, reply_at as usize, reply).ok_or_else(invalid)?;

@@ -12,7 +12,7 @@ use tidewell_model::index::IndexQuery;
 use tidewell_model::program::Code;
 use tidewell_model::run::{Blocked, Entry, Host, ListQuery, RunOutput, RunSpec, Runner, Step};
 use tidewell_model::wave::{DerivedValue, is_under};
-use tidewell_model::{DocId, EventError, Json, Name};
+use tidewell_model::{DocId, Epoch, EventError, Json, Name};
 use tidewell_sandbox::{Compiling, Config, Paused, Sandbox, SandboxRunner};
 
 pub static SANDBOX: LazyLock<Sandbox> = LazyLock::new(|| Sandbox::new(Config::new([7; 32], 2)).unwrap());
@@ -55,6 +55,7 @@ pub struct Documents {
     /// That time goes into loading.
     pub loads_in_place: bool,
     pub slow_reads: u32,
+    pub lease: Epoch,
     time_loading: Duration,
 }
 
@@ -100,6 +101,10 @@ impl Host for Documents {
     }
 
     fn note_user_read(&mut self) {}
+
+    fn lease(&self) -> Option<Epoch> {
+        Some(self.lease)
+    }
 
     fn time_loading(&self) -> Duration {
         self.time_loading

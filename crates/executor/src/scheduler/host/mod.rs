@@ -15,7 +15,7 @@ use tidewell_model::near::{NearLeader, Standpoint};
 use tidewell_model::prefetch::prefetch;
 use tidewell_model::run::{Blocked, Host, ListQuery, Seeding};
 use tidewell_model::wave::{DerivedValue, IdRange};
-use tidewell_model::{DocId, EventError, Json, limits, mark};
+use tidewell_model::{DocId, Epoch, EventError, Json, limits, mark};
 
 use super::Scheduler;
 use super::attempt::{Attempt, HeldSpans, over_limit};
@@ -62,6 +62,7 @@ pub struct RunHost<'a> {
     held_spans: &'a mut Rare<HeldSpans>,
     stores_inputs: bool,
     seeding: &'a Option<Seeding>,
+    epoch: Epoch,
     near: Option<(&'a dyn NearLeader, Standpoint<'a>)>,
     quick_loads: &'a mut u16,
     quick_misses: &'a mut u16,
@@ -383,6 +384,10 @@ impl Host for RunHost<'_> {
         self.attempt.has_read_user = true;
     }
 
+    fn lease(&self) -> Option<Epoch> {
+        Some(self.epoch)
+    }
+
     fn time_loading(&self) -> Duration {
         self.near.map_or(Duration::ZERO, |(leader, _)| leader.time_loading())
     }
@@ -407,6 +412,7 @@ impl Scheduler {
         let at = Standpoint { space: &lease.name, epoch: lease.epoch, seq };
         RunHost {
             near: lease.near.as_deref().map(|leader| (leader, at)),
+            epoch: lease.epoch,
             quick_loads: &mut job.quick_loads,
             quick_misses: &mut job.quick_misses,
             loads: &mut self.uncounted_loads,
