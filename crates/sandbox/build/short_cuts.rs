@@ -104,6 +104,12 @@ pub const ENGINE: &[(&str, &str)] = &[
             BREAK; \\
         } $0",
     ),
+    // A scope starts with one of these for each of its variables.
+    (
+        "set_value(ctx, &var_buf[idx], JS_UNINITIALIZED);",
+        "$0 for (; !is_single && *pc == OP_set_loc_uninitialized; pc += 3) set_value(ctx, &var_buf[get_u16(pc + 1)], JS_UNINITIALIZED);",
+    ),
+    ("*sp++ = JS_NewObject(ctx);", "*sp++ = new_literal();"),
     // `x >>> 0` is how a program keeps a sum or a hash to 32 bits.
     (
         "CASE(OP_shr):\n",
@@ -125,6 +131,7 @@ pub const ENGINE: &[(&str, &str)] = &[
         "static void js_arena_init(JSRuntime *rt)",
         "static JSRuntime only_runtime;
         static int define_field(JSContext *, JSValueConst, JSAtom, JSValue, int);
+        static JSValue new_literal(void);
         static inline bool read_own_field(JSValueConst, JSAtom, JSValue *);
         static inline int ascii_prefix(const uint8_t *, int);
         static bool has_flags(JSValueConst, JSValueConst);

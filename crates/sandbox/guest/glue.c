@@ -123,7 +123,7 @@ static JSValue call_host(JSContext *realm, JSValueConst this, int count, JSValue
     size_t start = tape.length;
     int status = Written;
     for (int i = 0; i < count && !status; i++)
-        status = put_value(js_dup(arguments[i]), JS_ATOM_empty_string, NULL);
+        if (!put_simple(arguments[i])) status = put_value(js_dup(arguments[i]), JS_ATOM_empty_string, NULL);
     size_t length = tape.length - start;
     tape.length = start;
     if (status == Threw) return JS_EXCEPTION;
@@ -357,7 +357,8 @@ EXPORT(run) {
     JSValue entry = checked(call_host(ctx, JS_UNDEFINED, 0, NULL, CallBegin));
     int first_holders = holders_of_context();
     JSValue result = JS_IsUndefined(entry) ? call_hook(HookDescribe, countof(sections), sections) : call_entry(entry);
-    if (JS_IsObject(result) && JS_IsFunction(ctx, checked(JS_GetProperty(ctx, result, JS_ATOM_then)))) {
+    if (JS_IsObject(result) && !JS_IsUndefined(peek_property(JS_VALUE_GET_OBJ(result), JS_ATOM_then)) &&
+        JS_IsFunction(ctx, checked(JS_GetProperty(ctx, result, JS_ATOM_then)))) {
         has_promises = true;
         call_hook(HookFollow, 1, &result);
     }

@@ -14,29 +14,40 @@ static inline uint32_t take_word(const uint8_t **at) {
     return *(const Word *)(*at - 4);
 }
 
-static inline JSValue take_string(const uint8_t **at, uint8_t tag) {
+INLINE JSValue take_string(const uint8_t **at, uint8_t tag) {
     uint32_t length = take_word(at);
     const char *text = (const char *)*at;
     *at += length;
     return tag == TagUtf8 ? JS_NewStringLen(ctx, text, length) : js_new_string8_len(ctx, text, length);
 }
 
-// The search by bytes confuses UTF-8 with Latin-1 keys of the same bytes, so it gets only those that are ASCII.
-static JSAtom take_key(const uint8_t **at, int *flags) {
+INLINE bool is_same_text(const void *left, const void *right, uint32_t length) {
+    if (length - 1 >= sizeof(Long)) return memcmp(left, right, length) == 0;
+    return (*(const Long *)left ^ *(const Long *)right) << (64 - 8 * length) == 0;
+}
+
+INLINE JSAtom take_key(const uint8_t **at, int *flags) {
     *flags = *(*at)++ ? JS_PROP_C_W_E | JS_PROP_AUTOINIT : JS_PROP_C_W_E;
     uint8_t tag = *(*at)++;
-    if (tag == TagUtf8) return JS_NewAtomStr(ctx, JS_VALUE_GET_STRING(take_string(at, tag)));
-    uint32_t length = take_word(at);
+    const char *text = (const char *)*at + 4;
+    // The search by bytes would confuse UTF-8 with Latin-1, and an index is no atom of the table.
+    if (unlikely(tag == TagUtf8 || is_digit(*text))) return JS_NewAtomStr(ctx, JS_VALUE_GET_STRING(take_string(at, tag)));
+    uint32_t length = take_word(at), hash = hash_string8(rt, *at, length, JS_ATOM_TYPE_STRING) & JS_ATOM_HASH_MASK;
     *at += length;
-    const char *text = (const char *)*at - length;
-    // An index is no atom of the table.
-    JSAtom known = is_digit(*text) ? JS_ATOM_NULL : __JS_FindAtom(rt, text, length, JS_ATOM_TYPE_STRING);
-    return known ? known : JS_NewAtomStr(ctx, JS_VALUE_GET_STRING(js_new_string8_len(ctx, text, length)));
+    for (JSAtom atom = rt->atom_hash[hash & (rt->atom_hash_size - 1)]; atom; atom = rt->atom_array[atom]->hash_next) {
+        JSString *name = rt->atom_array[atom];
+        if (name->hash == hash && name->atom_type == JS_ATOM_TYPE_STRING && name->len == length && !name->is_wide_char &&
+            is_same_text(name + 1, text, length))
+            return JS_DupAtom(ctx, atom);
+    }
+    JSString *name = copy_string(text, length);
+    name->hash = hash;
+    return __JS_NewAtom(rt, name, JS_ATOM_TYPE_STRING);
 }
 
 typedef struct { JSAtom atom; int flags; } Key;
 
-static JSShape *find_shape(JSObject *prototype, const Key *keys, uint32_t count, uint32_t hash) {
+INLINE JSShape *find_shape(JSObject *prototype, const Key *keys, uint32_t count, uint32_t hash) {
     JSShape *shape = rt->shape_hash[get_shape_hash(hash, rt->shape_hash_bits)];
     for (; shape; shape = shape->shape_hash_next) {
         if (shape->hash != hash || shape->proto != prototype || shape->prop_count != count) continue;
@@ -49,11 +60,11 @@ static JSShape *find_shape(JSObject *prototype, const Key *keys, uint32_t count,
 }
 
 // Makes the layout for objects with these keys in one step, where the engine would take one a key.
-static JSShape *make_shape(JSObject *prototype, const Key *keys, uint32_t count, uint32_t hash) {
+INLINE JSShape *make_shape(JSObject *prototype, const Key *keys, uint32_t count, uint32_t hash) {
     uint32_t size = max_int(count, JS_PROP_INITIAL_SIZE);
     if (2 * (rt->shape_hash_count + 1) > rt->shape_hash_size) resize_shape_hash(rt, rt->shape_hash_bits + 1);
     JSShape *shape = js_new_shape_nohash(ctx, prototype, (size <= 256 ? 2 : 1) << (32 - clz32(size - 1)), size);
-    for (uint32_t i = 0; i < count; i++) add_shape_property(ctx, &shape, NULL, keys[i].atom, keys[i].flags);
+    for (uint32_t i = 0; i < count; i++) append_key(shape, keys[i].atom, keys[i].flags);
     // Only a hashed shape may be shared.
     shape->hash = hash;
     shape->is_hashed = true;
@@ -62,7 +73,9 @@ static JSShape *make_shape(JSObject *prototype, const Key *keys, uint32_t count,
 }
 
 // Documents of one kind must share a shape: equal shapes lie in one chain, which freeing each would search.
-static JSShape *take_shape(const uint8_t **at) {
+// Returns the place after the keys.
+static no_inline const uint8_t *take_shape(const uint8_t *from, JSShape **taken) {
+    const uint8_t **at = &from;
     JSObject *prototype = JS_VALUE_GET_OBJ(ctx->class_proto[JS_CLASS_OBJECT]);
     uint32_t count = take_word(at), hash = shape_initial_hash(prototype);
     Key few[FEW], *keys = count <= FEW ? few : js_malloc(ctx, count * sizeof(Key));
@@ -74,10 +87,10 @@ static JSShape *take_shape(const uint8_t **at) {
     if (!shape) shape = make_shape(prototype, keys, count, hash);
     for (uint32_t i = 0; i < count; i++) JS_FreeAtom(ctx, keys[i].atom);
     if (keys != few) js_free(ctx, keys);
-    return shape;
+    return *taken = shape, from;
 }
 
-static JSValue take_loose_object(const uint8_t **at, uint32_t count, const JSProperty *values) {
+INLINE JSValue take_loose_object(const uint8_t **at, uint32_t count, const JSProperty *values) {
     JSValue value = JS_NewObject(ctx);
     JSObject *object = JS_VALUE_GET_OBJ(value);
     for (uint32_t i = 0; i < count; i++) {
@@ -144,13 +157,14 @@ static JSValue read_tape(const uint8_t *at, uint8_t *last) {
             uint8_t slot = *at++;
             if (used_slots >> slot & 1) js_free_shape(rt, shapes[slot]);
             used_slots |= 1ull << slot;
-            shapes[slot] = take_shape(&at);
+            at = take_shape(at, &shapes[slot]);
             continue;
         }
         case TagObject: {
             JSShape *shape = shapes[*at++];
-            top -= shape->prop_count;
-            value = JS_NewObjectFromShape(ctx, js_dup_shape(shape), JS_CLASS_OBJECT, (JSProperty *)top);
+            JSObject *object = make_object(shape, JS_CLASS_OBJECT, shape->prop_size);
+            for (uint32_t i = shape->prop_count; i > 0; i--) object->prop[i - 1].u.value = *--top;
+            value = as_value(object);
             break;
         }
         case TagLooseObject: {

@@ -14,22 +14,23 @@ static no_inline void grow_tape(size_t more) {
     if (!(tape.bytes = realloc(tape.bytes, tape.capacity))) __builtin_trap();
 }
 
-// Returns the place for the `size` bytes that follow the tag.
+// Returns the place for the `size` bytes that follow the tag. One vector more may be written.
 static inline uint8_t *put(uint8_t tag, size_t size) {
-    if (unlikely(tape.capacity - tape.length <= size)) grow_tape(size + 1);
+    if (unlikely(tape.capacity - tape.length <= size + sizeof(Bytes))) grow_tape(size + 1 + sizeof(Bytes));
     uint8_t *at = tape.bytes + tape.length;
     tape.length += size + 1;
     *at = tag;
     return at + 1;
 }
 
-static void put_text(uint8_t tag, const void *text, size_t size) {
+INLINE void put_text(uint8_t tag, const void *text, size_t size) {
     uint8_t *at = put(tag, 4 + size);
     *(Word *)at = size;
-    memcpy(at + 4, text, size);
+    if (size <= sizeof(Bytes)) *(Bytes *)(at + 4) = *(const Bytes *)text;
+    else memcpy(at + 4, text, size);
 }
 
-static inline void put_string(JSString *string) {
+INLINE void put_string(JSString *string) {
     put_text(string->is_wide_char ? TagUtf16 : TagLatin1, strv(string), string->len << string->is_wide_char);
 }
 
@@ -43,13 +44,20 @@ static int put_converted(uint8_t tag, JSValueConst value) {
     return Written;
 }
 
-static inline void put_key(JSAtom key) {
+INLINE void put_key(JSAtom key) {
     if (__JS_AtomIsTaggedInt(key)) put_converted(TagLatin1, js_uint32(__JS_AtomToUInt32(key)));
     else put_string(rt->atom_array[key]);
 }
 
+// Writes the commonest of the values for which no code can run. Returns whether it is one.
+INLINE bool put_simple(JSValueConst value) {
+    if (JS_VALUE_GET_TAG(value) == JS_TAG_INT) return *(Word *)put(TagInt, 4) = JS_VALUE_GET_INT(value), true;
+    return JS_VALUE_GET_TAG(value) == JS_TAG_STRING && (put_string(JS_VALUE_GET_STRING(value)), true);
+}
+
 static int put_value(JSValue value, JSAtom key, const Parent *parent);
 static bool may_inherit_to_json(void);
+static int put_primitive(JSValueConst value);
 
 static inline bool is_unopened(JSValueConst value) {
     return JS_IsObject(value) && JS_VALUE_GET_OBJ(value)->class_id == CLASS_UNOPENED;
@@ -99,18 +107,21 @@ static bool put_view(JSProperty *property) {
     return true;
 }
 
+// The engine copies a shared shape before changing it, so this one stays as it is whatever a getter
+// or toJSON does to its object. Only hashed shapes may be shared, and any hash will do.
+static void pin(JSShape *shape) {
+    if (js_dup_shape(shape)->is_hashed) return;
+    shape->is_hashed = true;
+    shape->hash = (uintptr_t)shape * 0x9E3779B1u;
+    js_shape_hash_link(rt, shape);
+}
+
 // Goes in the order in which the keys were added, which the language hides for integer-like keys.
 static int put_properties(JSValueConst value, const Parent *self) {
     JSObject *object = self->object;
     put(TagObject, 0);
-    // The engine copies a shared shape before changing it, so this one stays as it is whatever a getter
-    // or toJSON does to the object. Only hashed shapes may be shared, and any hash will do.
-    JSShape *shape = js_dup_shape(object->shape);
-    if (!shape->is_hashed) {
-        shape->is_hashed = true;
-        shape->hash = (uintptr_t)shape * 0x9E3779B1u;
-        js_shape_hash_link(rt, shape);
-    }
+    JSShape *shape = object->shape;
+    bool is_pinned = false;
     int status = Written;
     for (int i = 0; i < shape->prop_count && !status; i++) {
         JSShapeProperty *property = &get_shape_prop(shape)[i];
@@ -120,10 +131,16 @@ static int put_properties(JSValueConst value, const Parent *self) {
         put_key(key);
         int kind = object->shape == shape ? property->flags & JS_PROP_TMASK : JS_PROP_GETSET;
         if (kind == JS_PROP_AUTOINIT && put_view(&object->prop[i])) continue;
+        if (kind == JS_PROP_NORMAL && put_simple(object->prop[i].u.value)) continue;
+        if (kind == JS_PROP_NORMAL && JS_IsNumber(object->prop[i].u.value)) {
+            put_primitive(object->prop[i].u.value);
+            continue;
+        }
+        if (!is_pinned) pin(shape), is_pinned = true;
         JSValue member = kind == JS_PROP_NORMAL ? js_dup(object->prop[i].u.value) : JS_GetProperty(ctx, value, key);
         status = put_value(member, key, self);
     }
-    js_free_shape(rt, shape);
+    if (is_pinned) js_free_shape(rt, shape);
     if (!status) put(TagEnd, 0);
     return status;
 }
@@ -201,6 +218,7 @@ static int put_object(JSValueConst value, const Parent *parent) {
 
 // Takes over the value, and returns what its toJSON makes of it.
 static JSValue apply_to_json(JSValue value, JSAtom key) {
+    if (JS_IsObject(value) && JS_IsUndefined(peek_property(JS_VALUE_GET_OBJ(value), JS_ATOM_toJSON))) return value;
     JSValue method = JS_GetProperty(ctx, value, JS_ATOM_toJSON);
     if (!JS_IsException(method) && !JS_IsFunction(ctx, method)) return JS_FreeValue(ctx, method), value;
     JSValue name = JS_AtomToString(ctx, key);

@@ -6,6 +6,7 @@
 #define SHAPES_KEPT 2048
 #define KEPT_SHAPE_KEYS 16
 #define KEPT_KEY_LENGTH 64
+#define LITERAL_KEYS 8
 // Freeing recurses this deep, and leaves the rest to the engine's queue.
 #define FREED_AT_ONCE 6
 
@@ -48,8 +49,17 @@ static JSShape *js_new_shape(JSContext *realm, JSObject *prototype) {
     return shape;
 }
 
+// For a shape that has room, and is not hashed.
+INLINE void append_key(JSShape *shape, JSAtom key, int flags) {
+    uint32_t *bucket = prop_hash_end(shape) - hash_atom(key, shape->prop_hash_mask, 0) - 1;
+    get_shape_prop(shape)[shape->prop_count] = (JSShapeProperty){.hash_next = *bucket, .flags = flags, .atom = JS_DupAtom(ctx, key)};
+    *bucket = ++shape->prop_count;
+}
+
 static JSProperty *add_property(JSContext *realm, JSObject *object, JSAtom key, int flags) {
     JSShape *shape = opened(object)->shape, *next = shape->successor;
+    if (!shape->is_hashed && shape->prop_count < shape->prop_size && !object->is_prototype)
+        return append_key(shape, key, flags), &object->prop[shape->prop_count - 1];
     if (next && !object->is_prototype) {
         JSShapeProperty last = get_shape_prop(next)[shape->prop_count];
         if (last.atom == key && last.flags == flags) {
@@ -87,6 +97,16 @@ INLINE JSValue as_value(JSObject *object) { return JS_MKPTR(JS_TAG_OBJECT, objec
 
 JSValue JS_NewObject(JSContext *realm) {
     return empty_shape ? as_value(make_object(empty_shape, JS_CLASS_OBJECT, empty_shape->prop_size)) : engine_JS_NewObject(realm);
+}
+
+// Each of a run's first literals gets a shape of its own, which is never searched for, and seldom has to grow.
+static JSValue new_literal(void) {
+    if (shapes_to_build < SHAPES_KEPT + LITERAL_KEYS) return JS_NewObject(ctx);
+    shapes_to_build -= LITERAL_KEYS / 2;
+    JSShape *shape = js_new_shape_nohash(ctx, empty_shape->proto, 2 * LITERAL_KEYS, LITERAL_KEYS);
+    JSObject *object = make_object(shape, JS_CLASS_OBJECT, LITERAL_KEYS);
+    JS_REF_COUNT(shape)--;
+    return as_value(object);
 }
 
 // It takes the values over.

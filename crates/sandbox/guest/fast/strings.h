@@ -30,11 +30,23 @@ INLINE JSString *make_string(uint32_t length) {
     return string;
 }
 
-static JSValue js_new_string8_len(JSContext *realm, const char *text, int length) {
-    if (length == 1 && (uint8_t)*text < 128 && characters[(uint8_t)*text]) return js_dup(characters[(uint8_t)*text]);
+typedef uint64_t Long __attribute__((aligned(1), may_alias));
+
+INLINE JSString *copy_string(const char *text, uint32_t length) {
     JSString *string = make_string(length);
-    memcpy(string + 1, text, length);
-    return JS_MKPTR(JS_TAG_STRING, string);
+    char *units = (char *)(string + 1);
+    if (length >= 2 * sizeof(Long)) return memcpy(units, text, length), string;
+    // A block is whole words, and any text can be read a little beyond its end.
+    *(Long *)units = *(const Long *)text;
+    *(Long *)(units + (length & 8)) = *(const Long *)(text + (length & 8));
+    units[length] = 0;
+    return string;
+}
+
+// Not inlined, since the compiler must not see how long a text is.
+static no_inline JSValue js_new_string8_len(JSContext *realm, const char *text, int length) {
+    if (length == 1 && (uint8_t)*text < 128 && characters[(uint8_t)*text]) return js_dup(characters[(uint8_t)*text]);
+    return JS_MKPTR(JS_TAG_STRING, copy_string(text, length));
 }
 
 __attribute__((always_inline)) JSValue JS_ToString(JSContext *realm, JSValueConst value) {
