@@ -102,6 +102,7 @@ fn header() -> Result<String> {
     writeln!(text, "#define HEAT_ENTRIES {}", abi::HEAT_ENTRIES)?;
     writeln!(text, "#define MADE_TEXT_BYTES {}", abi::MADE_TEXT_BYTES)?;
     writeln!(text, "#define STACK_BYTES {}", abi::STACK_BYTES)?;
+    writeln!(text, "#define STACK_TOP {}", abi::CARD_TABLE_BYTES + abi::STACK_BYTES)?;
     writeln!(text, "#define SHAPE_SLOTS {}", abi::SHAPE_SLOTS)?;
     writeln!(text, "#define VALUE_NESTING {}", abi::VALUE_NESTING)?;
     writeln!(text, "#define MODULE_NAME {:?}", abi::MODULE_NAME)?;

@@ -61,7 +61,15 @@ static JSValue make_unopened(uint32_t view);
 #include "tape_out.h"
 #include "fast/json.h"
 
-#define EXPORT(name) __attribute__((export_name(#name))) void name(void)
+// Whatever became of the last call, each starts with an empty stack.
+__asm__(".globaltype __stack_pointer, i32");
+#define EXPORT(name) \
+    static no_inline void name(void); \
+    __attribute__((export_name(#name))) void export_##name(void) { \
+        __asm__ volatile("local.get %0\n global.set __stack_pointer" : : "r"(STACK_TOP) : "memory"); \
+        name(); \
+    } \
+    static void name(void)
 
 // Returns the length of the reply, which is copied only if it fits.
 __attribute__((import_module("tidewell"), import_name("call")))

@@ -27,6 +27,7 @@ mod runner;
 mod stack;
 mod ticker;
 mod value;
+mod vectors;
 
 use std::sync::{Arc, Weak};
 

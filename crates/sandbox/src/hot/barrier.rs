@@ -243,7 +243,7 @@ fn classify(operator: &Operator<'_>) -> Result<Option<Write>> {
         | TableGrow { .. }
         | TableFill { .. } => bail!("a reset would not undo {operator:?}"),
         GlobalSet { global_index } => {
-            ensure!(*global_index == 0, "a reset restores the stack pointer and no other global");
+            ensure!(*global_index == 0, "each call starts by setting the stack pointer and no other global");
             return Ok(None);
         }
         _ => return Ok(None),

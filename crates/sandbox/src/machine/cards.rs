@@ -12,9 +12,11 @@
 
 use tidewell_model::prefetch::prefetch;
 use tidewell_model::trail::Needed;
+use wide::u8x16;
 
 use super::WASM_PAGE;
 use crate::abi::{CARD_SHIFT, CARD_TABLE_BYTES, MARK_WINDOW, STACK_BYTES};
+use crate::vectors::with_wide_vectors;
 
 pub const CARD: usize = 1 << CARD_SHIFT;
 pub type Card = [u8; CARD];
@@ -24,8 +26,11 @@ pub const HEAP_START: usize = CARD_TABLE_BYTES + STACK_BYTES;
 const OVERHANG: usize = MARK_WINDOW as usize + 16;
 /// The grain of a snapshot.
 const BLOCK: usize = 32;
-/// The table is searched this many cards at a time.
-const GROUP: usize = 64;
+/// The table is searched this many cards at a time, and where there are marks, a group at a time.
+const STRETCH: usize = WASM_PAGE / CARD;
+const GROUP: usize = u64::BITS as usize;
+/// So many cards are found before any is copied, so that their lines are fetched side by side.
+const BATCH: usize = 64;
 const _: () = assert!(CARD_TABLE_BYTES.is_multiple_of(CARD * GROUP));
 
 /// The guest wrote to the card table, so what else it wrote is unknown.
@@ -41,32 +46,48 @@ pub fn write(memory: &mut [u8], at: usize, bytes: &[u8]) -> Option<()> {
 
 /// Puts back all that is marked, from `original`, which gives a card by its number. Returns how many bytes that took.
 pub fn reset<'a>(memory: &mut [u8], original: impl Fn(usize) -> &'a Card) -> Result<usize, Tampered> {
-    let mut restored = 0;
-    each_marked(memory, |memory, card| {
+    let (mut batch, mut count) = ([0; BATCH], 0);
+    with_wide_vectors(
+        #[inline(always)]
+        || {
+            each_marked(
+                memory,
+                #[inline(always)]
+                |memory, card| {
+                    batch[count % BATCH] = card;
+                    count += 1;
+                    if count % BATCH == 0 {
+                        put_back(memory, &batch, &original);
+                    }
+                },
+            )?;
+            put_back(memory, &batch[..count % BATCH], &original);
+            Ok(())
+        },
+    )?;
+    // A range that ends with the memory marks the card after it.
+    memory[memory_cards(memory.len())] = 0;
+    Ok(count * CARD)
+}
+
+#[inline(always)]
+fn put_back<'a>(memory: &mut [u8], cards: &[usize], original: &impl Fn(usize) -> &'a Card) {
+    for &card in cards {
         memory[card] = 0;
+        let target: &mut Card = memory[card * CARD..].first_chunk_mut().expect("the card is in the memory");
         // Copies of half a card take a few instructions, and no call.
-        let halves = memory[card * CARD..].as_chunks_mut::<{ CARD / 2 }>().0.iter_mut();
+        let halves = target.as_chunks_mut::<{ CARD / 2 }>().0.iter_mut();
         halves.zip(original(card).as_chunks().0).for_each(|(half, original)| *half = *original);
         if let Some(overhang) = memory[(card + 1) * CARD..].first_chunk_mut::<OVERHANG>() {
             overhang.copy_from_slice(&original(card + 1)[..OVERHANG]);
         }
-        restored += CARD;
-    })?;
-    // A range that ends with the memory marks the card after it.
-    memory[memory_cards(memory.len())] = 0;
-    Ok(restored)
+    }
 }
 
 /// `base` is whole cards, followed by zeros.
 #[inline(always)]
 pub fn base_card(base: &[u8], number: usize) -> &Card {
     original(base, number * CARD)
-}
-
-/// The length is a constant so that the copy takes a few instructions, and no call.
-#[inline(always)]
-fn put_back<const BYTES: usize>(memory: &mut [u8], base: &[u8], at: usize) {
-    *memory[at..].first_chunk_mut().expect("the part is in the memory") = *original::<BYTES>(base, at);
 }
 
 #[inline(always)]
@@ -80,29 +101,36 @@ fn memory_cards(bytes: usize) -> usize {
 }
 
 /// Visits the marked cards, in order.
+#[inline(always)]
 fn each_marked(memory: &mut [u8], mut visit: impl FnMut(&mut [u8], usize)) -> Result<(), Tampered> {
-    for first in (0..memory_cards(memory.len())).step_by(GROUP) {
-        let group: &[u8; GROUP] = memory[first..].first_chunk().expect("the table is in the memory");
-        if group.iter().fold(0, |any, mark| any | mark) == 0 {
-            continue;
+    let (mut start, end) = (0, memory_cards(memory.len()));
+    while let Some(clean) = memory[start..end].as_chunks().0.iter().position(has_marks) {
+        start += clean * STRETCH;
+        for first in (start..start + STRETCH).step_by(GROUP) {
+            let mut marks = marks_of(memory[first..].first_chunk().expect("the table is in the memory"));
+            if marks != 0 && first < memory_cards(CARD_TABLE_BYTES) {
+                return Err(Tampered);
+            }
+            while marks != 0 {
+                visit(memory, first + marks.trailing_zeros() as usize);
+                marks &= marks - 1;
+            }
         }
-        if first < memory_cards(CARD_TABLE_BYTES) {
-            return Err(Tampered);
-        }
-        let mut marks = marks_of(group);
-        while marks != 0 {
-            visit(memory, first + marks.trailing_zeros() as usize);
-            marks &= marks - 1;
-        }
+        start += STRETCH;
     }
     Ok(())
 }
 
-/// One bit for each card. Marks are 0 or 1.
+#[inline(always)]
+fn has_marks(stretch: &[u8; STRETCH]) -> bool {
+    stretch.as_chunks().0.iter().fold(0, |any, word| any | u64::from_ne_bytes(*word)) != 0
+}
+
+/// One bit for each card.
+#[inline(always)]
 fn marks_of(group: &[u8; GROUP]) -> u64 {
-    let words = group.as_chunks::<8>().0.iter().map(|word| u64::from_le_bytes(*word));
-    // The product gathers the lowest bit of each byte in its top byte.
-    words.rev().fold(0, |marks, word| marks << 8 | word.wrapping_mul(0x0102_0408_1020_4080) >> 56)
+    let clean = |lane: &[u8; 16]| u64::from(u8x16::from_array(*lane).simd_eq(u8x16::splat(0)).to_bitmask());
+    !group.as_chunks().0.iter().rev().fold(0, |bits, lane| bits << 16 | clean(lane))
 }
 
 /// How a memory differed from the base between two calls, when its stack held nothing.
@@ -110,6 +138,8 @@ pub struct Snapshot {
     pub memory_bytes: usize,
     /// Where each block goes.
     places: Box<[u32]>,
+    /// How many of those lie within the base.
+    in_base: usize,
     blocks: Box<[[u8; BLOCK]]>,
 }
 
@@ -132,6 +162,7 @@ impl Snapshot {
         let used = places.last().map_or(0, |&at| at as usize + BLOCK).max(heap_end) + BLOCK;
         Ok(Self {
             memory_bytes: used.next_multiple_of(WASM_PAGE).min(memory.len()),
+            in_base: places.partition_point(|&at| (at as usize) < base.len()),
             places: places.into(),
             blocks: blocks.into(),
         })
@@ -157,7 +188,11 @@ impl Snapshot {
     }
 
     pub fn undo(&self, memory: &mut [u8], base: &[u8]) {
-        self.places.iter().for_each(|&at| put_back::<BLOCK>(memory, base, at as usize));
+        let (in_base, beyond) = self.places.split_at(self.in_base);
+        for at in in_base.iter().map(|&at| at as usize) {
+            memory[at..][..BLOCK].copy_from_slice(&base[at..][..BLOCK]);
+        }
+        beyond.iter().for_each(|&at| memory[at as usize..][..BLOCK].fill(0));
     }
 
     pub fn byte_len(&self) -> usize {

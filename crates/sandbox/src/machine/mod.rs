@@ -1,5 +1,5 @@
 //! An instance of the guest. Its only state is its memory and its stack pointer, which the build
-//! checks, and a reset restores both, however the last call ended.
+//! checks. A reset restores the first and each export starts by setting the second, however the last call ended.
 
 mod cards;
 mod code;
@@ -15,15 +15,15 @@ use rustix::io::Errno;
 use tidewell_model::limits::RUN_MEMORY_BYTES;
 use tidewell_model::{EventError, EventErrorCode};
 use wasmtime::{
-    Caller, Engine, Global, Instance, InstancePre, Linker, Memory, Module, ResourceLimiterAsync, Store,
-    Table, Trap, TypedFunc, UpdateDeadline, Val, format_err,
+    Caller, Engine, Instance, InstancePre, Linker, Memory, Module, ResourceLimiterAsync, Store, Table, Trap,
+    TypedFunc, UpdateDeadline, format_err,
 };
 
 pub use cards::Snapshot;
 pub use image::Image;
 pub use pool::{Loan, Pool};
 
-use crate::abi::{self, CARD_TABLE_BYTES, Call, HEAT_ENTRIES, INITIAL_MEMORY_BYTES, STACK_BYTES};
+use crate::abi::{self, Call, HEAT_ENTRIES, INITIAL_MEMORY_BYTES};
 use crate::calls::{Job, Run, out_of_memory, out_of_stack};
 use crate::fiber::{self, FiberStack};
 use crate::hot::Compiled;
@@ -97,7 +97,6 @@ pub enum Export {
 pub struct Machine {
     store: Store<State>,
     memory: Memory,
-    stack_pointer: Global,
     exports: [TypedFunc<(), ()>; 6],
     instance: Instance,
     table: Table,
@@ -152,8 +151,6 @@ impl Machine {
         });
         let instance = code::at_once(blueprint.guest.instantiate_async(&mut store))?;
         let memory = instance.get_memory(&mut store, "memory").context("no memory")?;
-        let stack_pointer =
-            instance.get_global(&mut store, abi::STACK_POINTER).context("no stack pointer")?;
         let table = instance.get_table(&mut store, abi::TABLE).context("no table")?;
         let heat = instance.get_global(&mut store, "heat").context("no heat")?;
         let (table_size, heat_at) = (table.size(&store), heat.get(&mut store).unwrap_i32() as usize);
@@ -171,7 +168,6 @@ impl Machine {
         Ok(Self {
             store,
             memory,
-            stack_pointer,
             exports,
             instance,
             table,
@@ -286,8 +282,7 @@ impl Machine {
             restored += snapshot.byte_len();
         }
         self.touched_bytes = self.touched_bytes.max(restored);
-        let top = Val::I32((CARD_TABLE_BYTES + STACK_BYTES) as i32);
-        self.stack_pointer.set(&mut self.store, top).map_err(engine_failed)
+        Ok(())
     }
 }
 

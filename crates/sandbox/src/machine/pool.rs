@@ -178,7 +178,7 @@ mod tests {
         let _ = run.poll(&mut Context::from_waker(Waker::noop()));
     }
 
-    /// No program is known to reach this trap, so the test moves the stack out of the memory. It also
+    /// No program is known to reach this trap, so the test points the engine's data out of the memory. It also
     /// writes the unmarked byte that some processors leave of a store that straddles the end.
     #[test]
     fn a_machine_that_has_trapped_out_of_bounds_is_not_lent_again() {
@@ -188,8 +188,8 @@ mod tests {
         let mut loan = pool.lend();
         let machine = &mut *loan;
         machine.begin(job(code), Arc::default());
-        let beyond = machine.memory.data_size(&machine.store) as i32 + (1 << 20);
-        machine.stack_pointer.set(&mut machine.store, beyond.into()).unwrap();
+        let (memory, start) = (machine.memory.data_mut(&mut machine.store), super::super::cards::HEAP_START);
+        super::super::cards::write(memory, start, &vec![0x70; machine.base.len() - start]).unwrap();
         let ended =
             std::pin::pin!(machine.call(Export::Compile)).poll(&mut Context::from_waker(Waker::noop()));
         assert!(
