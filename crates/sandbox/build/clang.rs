@@ -100,6 +100,7 @@ fn header() -> Result<String> {
     writeln!(text, "#define MOST_SLOTS {}", abi::MOST_SLOTS)?;
     writeln!(text, "#define MOST_PLACES {}", abi::MOST_PLACES)?;
     writeln!(text, "#define HEAT_ENTRIES {}", abi::HEAT_ENTRIES)?;
+    writeln!(text, "#define HEAT_OF_KEPT_CODE {}", abi::HEAT_OF_KEPT_CODE)?;
     writeln!(text, "#define MADE_TEXT_BYTES {}", abi::MADE_TEXT_BYTES)?;
     writeln!(text, "#define STACK_BYTES {}", abi::STACK_BYTES)?;
     writeln!(text, "#define STACK_TOP {}", abi::CARD_TABLE_BYTES + abi::STACK_BYTES)?;

@@ -107,7 +107,6 @@ static size_t exchange(int call, const void *arguments, size_t length) {
 #include "hot/steps.h"
 #include "hot/pattern_stencils.h"
 #include "hot/pattern_steps.h"
-#include "made.h"
 
 // The host answers this with a trap, so no catch or finally block runs.
 static void report_stack(void) {
@@ -334,6 +333,7 @@ EXPORT(load) {
 }
 
 #include "hot/install.h"
+#include "made.h"
 
 // Calls the function that the host names as `[section, key, payload]`. Nothing here is freed: the reset does that.
 static JSValue call_entry(JSValue named) {

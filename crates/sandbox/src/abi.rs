@@ -30,6 +30,8 @@ pub const MADE_TEXT_BYTES: usize = 16 << 10;
 
 /// How many functions one run can count heat for.
 pub const HEAT_ENTRIES: usize = 1024;
+/// The entry that all functions from kept bytecode share. Those before it are not read.
+pub const HEAT_OF_KEPT_CODE: usize = 2;
 /// The most parameters and variables that a compiled function has, and the most operands that it holds at once.
 pub const MOST_SLOTS: u32 = 1024;
 pub const MOST_PLACES: u32 = 60;

@@ -111,6 +111,10 @@ impl Modules {
         (self.bytes / 8).checked_sub(image.code_bytes()).filter(|_| image.byte_len() <= self.bytes / 2)
     }
 
+    pub fn can_spare_a_copy(&self, image: &Image) -> bool {
+        image.byte_len() + image.code_bytes() <= self.bytes / 16
+    }
+
     pub fn replace_image(&self, code: &Code, image: Image) {
         self.keep(code, Prepared::Resident(Arc::new(image)));
     }
@@ -201,7 +205,14 @@ pub async fn load(
     mailbox: Arc<Mailbox>,
 ) -> Result<(Loan<'_>, Prepared), Box<EventError>> {
     let modules = &pool.shared().modules;
-    let (code, prepared) = modules.get(&job.code.hash).map(|it| (it.code, it.prepared)).unzip();
+    let own_images = &pool.shared().blueprint.kept.own_images;
+    let own_hash = own_images.find(&job, &mailbox);
+    let own = own_hash.and_then(|hash| modules.get(&hash));
+    if let (Some(hash), None) = (own_hash, &own) {
+        own_images.forget(&hash);
+    }
+    let (code, prepared) =
+        own.or_else(|| modules.get(&job.code.hash)).map(|it| (it.code, it.prepared)).unzip();
     // A stack must be read with the map of the code that ran.
     job.code = match code {
         Some(code) => code,
@@ -245,6 +256,10 @@ async fn perform(pool: &Pool, machine: &mut Machine, prepared: &Prepared) -> End
         hot::note_run(pool.shared(), run, counts, matches!(prepared, Prepared::Resident(_)));
     }
     outcome?;
+    if let Some(mut made) = machine.run().made.take() {
+        made.add_heat(machine.heat_of_kept_code());
+        machine.run().made = Some(made);
+    }
     machine.run().take_ending()
 }
 

@@ -6,7 +6,7 @@ __attribute__((used)) struct { uint32_t count; struct { const void *code; uint32
 // The entry of all that is not to be counted. The host skips it.
 #define UNCOUNTED 1
 
-static void start_counting_heat(void) { heat.count = UNCOUNTED + 1; }
+static void start_counting_heat(void) { heat.count = HEAT_OF_KEPT_CODE + 1; }
 
 static no_inline uint16_t first_heat(const void *code) {
     if (heat.count == 0) return 0;

@@ -5,7 +5,7 @@
 //! A worker process does the rest in `translate`, and `round` replaces the module's image by one that uses the result.
 //!
 //! All that passes from the runs to that image is which of the module's own functions were hot. Code that a run
-//! makes from a text may hold a tenant's data, so it is never compiled: see [`crate::made`].
+//! makes from a text may hold a tenant's data, so it enters no image that spaces share: see [`crate::made`].
 
 mod barrier;
 mod blocks;

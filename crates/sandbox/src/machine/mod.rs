@@ -92,12 +92,13 @@ pub enum Export {
     Run,
     DescribeHot,
     CompileMade,
+    HoldMade,
 }
 
 pub struct Machine {
     store: Store<State>,
     memory: Memory,
-    exports: [TypedFunc<(), ()>; 6],
+    exports: [TypedFunc<(), ()>; 7],
     instance: Instance,
     table: Table,
     table_size: u64,
@@ -162,6 +163,7 @@ impl Machine {
             export("run")?,
             export("describe_hot")?,
             export("compile_made")?,
+            export("hold_made")?,
         ];
         store.data_mut().memory = Some(memory);
         let (base, secret) = (blueprint.base.clone(), blueprint.secret);
@@ -220,8 +222,15 @@ impl Machine {
         let (count, entries) =
             self.memory.data(&self.store)[self.heat_at..].as_chunks::<4>().0.split_first()?;
         let count = (u32::from_le_bytes(*count) as usize).min(HEAT_ENTRIES);
-        // The first two count what cannot be compiled.
-        Some((self.store.data().run.as_ref()?, entries.as_chunks().0.get(2..count)?))
+        // The first ones count what cannot be compiled.
+        Some((self.store.data().run.as_ref()?, entries.as_chunks().0.get(abi::HEAT_OF_KEPT_CODE + 1..count)?))
+    }
+
+    /// Of all the functions that the run has made from kept bytecode.
+    pub fn heat_of_kept_code(&self) -> u32 {
+        let entries = self.memory.data(&self.store)[self.heat_at..].as_chunks().0[1..].as_chunks().0;
+        let [_, count] = entries[abi::HEAT_OF_KEPT_CODE];
+        u32::from_le_bytes(count)
     }
 
     /// The memory that its runs have made resident. After a run it takes a system call.

@@ -6,7 +6,9 @@ use tidewell_model::wave::DerivedValue;
 use tidewell_model::{DocId, Json, bounds::Bounds};
 
 use super::*;
-use crate::{Config, Sandbox, SandboxRunner};
+use crate::course::Prepared;
+use crate::machine::Image;
+use crate::{Compiling, Config, Sandbox, SandboxRunner};
 
 const SOURCE: &str = "export default { query: { it(_, texts) {
     const attempt = (text) => { try { return String((0, eval)(text)) } catch (error) { return error.stack + error } };
@@ -50,7 +52,8 @@ struct Setting {
 
 impl Setting {
     fn new() -> Self {
-        let sandbox = Sandbox::new(Config::new([3; 32], 1)).unwrap();
+        let sandbox =
+            Sandbox::new(Config { compiling: Compiling::AtOnce, ..Config::new([3; 32], 1) }).unwrap();
         let code = Arc::new(sandbox.compile(SOURCE).unwrap());
         Self { runner: sandbox.runner().without_cpu_limit(), sandbox, code }
     }
@@ -78,15 +81,36 @@ impl Setting {
     }
 
     fn kept(&self) -> &Cache<Owner, Arc<Texts>, ByBytes> {
-        &self.sandbox.0.blueprint.kept.0
+        &self.sandbox.0.blueprint.kept.texts
+    }
+
+    /// Of the module that the owner's runs use.
+    fn image(&self, owner: &Owner) -> Arc<Image> {
+        let Owner { space, program, .. } = owner.clone();
+        let (code, bounds) = (self.code.clone(), Bounds::default());
+        let (job, mailbox) = (
+            Job { code, space, program, config: Json::NULL, bounds, task: Task::Prepare },
+            Mailbox::default(),
+        );
+        let find = || self.sandbox.0.blueprint.kept.own_images.find(&job, &mailbox);
+        let hash = mailbox::lend_host(&mailbox, &mut Leased(owner.lease), find).unwrap_or(owner.code);
+        let Some(Prepared::Resident(image)) = self.sandbox.0.modules.prepared(&hash) else {
+            panic!("it has no image")
+        };
+        image
+    }
+
+    fn image_holds(&self, owner: &Owner, word: &str) -> bool {
+        let image = self.image(owner);
+        let mut memory = vec![0; image.memory_bytes];
+        image.write(&mut memory);
+        memory[crate::abi::CARD_TABLE_BYTES + crate::abi::STACK_BYTES..]
+            .windows(word.len())
+            .any(|it| it == word.as_bytes())
     }
 
     fn compiled(&self, owner: &Owner) -> Vec<Bytes> {
-        let texts = self.kept().get(owner).unwrap();
-        Vec::from_iter(texts.by_key.values().filter_map(|known| match known {
-            Known::Bytecode(bytecode) if !bytecode.is_empty() => Some(bytecode.clone()),
-            _ => None,
-        }))
+        self.kept().get(owner).unwrap().compiled().into_iter().map(|it| it.1).collect()
     }
 }
 
@@ -140,6 +164,42 @@ fn kept_code_behaves_as_parsed_code_at_any_depth() {
         }
         assert!(setting.compiled(&owner).len() >= 12, "{parsed}");
     }
+}
+
+#[test]
+fn hot_code_from_text_is_compiled_in_a_module_that_only_its_owner_uses() {
+    let mut setting = Setting::new();
+    let texts = [
+        ("((sum) => { for (let n = 0; n < 30000; n++) sum += n % 7; return 'aTenantsSecret' + sum })(0)", 0),
+        (
+            "var count = (globalThis.count ?? 0) + 1; (() => new Error('at').stack + count + /a(b)/.exec('ab')[1])()",
+            2,
+        ),
+        (
+            "var count = (globalThis.count ?? 0) + 1; (() => new Error('at').stack + count + /a(b)/.exec('ab')[1])()",
+            0,
+        ),
+        ("globalThis.site === (globalThis.site = (() => ((it) => it)`a`)())", 0),
+        ("globalThis.site === (globalThis.site = (() => ((it) => it)`a`)())", 0),
+        ("new RegExp('a+').test('caat')", 0),
+    ];
+    let own = setting.owner("acme", 1, "main");
+    let parsed = setting.evaluate(&own, &texts);
+    for _ in 0..7 {
+        assert_eq!(setting.evaluate(&own, &texts), parsed);
+    }
+    assert!(setting.image_holds(&own, "aTenantsSecret"));
+    for (space, lease, program) in [("zeta", 1, "main"), ("acme", 2, "main"), ("acme", 1, "other")] {
+        let stranger = setting.owner(space, lease, program);
+        assert!(!setting.image_holds(&stranger, "aTenantsSecret"));
+        assert!(setting.image(&stranger).compiled.len() < setting.image(&own).compiled.len());
+    }
+    // Its runs go on if the module leaves the cache, and earn it again.
+    setting.sandbox.0.modules.forget(&CodeHash(blake3::derive_key(own_images::HASH_CONTEXT, &[0; 8])));
+    assert_eq!(setting.evaluate(&own, &texts), parsed);
+    assert!(!setting.image_holds(&own, "aTenantsSecret"));
+    (0..4).for_each(|_| assert_eq!(setting.evaluate(&own, &texts), parsed));
+    assert!(setting.image_holds(&own, "aTenantsSecret"));
 }
 
 #[test]

@@ -2,9 +2,14 @@
 //!
 //! Such a text may hold a tenant's data. So it is kept for one program under one lease of one space, since a deletion
 //! ends the lease, and its bytecode goes only to a run that shows the whole text. No run can put bytecode here: each
-//! text is compiled anew in a clean machine. The result is never turned into machine code, which spaces share.
+//! text is compiled anew in a clean machine. It never enters an image that other spaces use.
+
+mod own_images;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -12,6 +17,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tidewell_model::{CodeHash, Epoch, HashMap, Name};
 
+use self::own_images::OwnImages;
 use crate::abi::MADE_TEXT_BYTES;
 use crate::calls::{Job, Task};
 use crate::machine::{Export, Pool};
@@ -22,6 +28,10 @@ const MOST_TEXTS: usize = 64;
 const MOST_BYTES: usize = 256 << 10;
 /// Texts that have filled an owner's room give way to new ones after this long.
 const CROWDED_FOR: Duration = Duration::from_secs(60);
+/// An owner gets a module of its own once its runs' calls and loops in kept code have reached the second count.
+/// Only runs with the first count.
+const LEAST_HEAT_OF_A_RUN: u32 = 200;
+const ENOUGH_HEAT: u64 = 50_000;
 /// What an owner or a text takes beside its bytes.
 const ENTRY_BYTES: usize = 192;
 
@@ -45,11 +55,20 @@ struct Texts {
     by_key: HashMap<Bytes, Known>,
     bytes: usize,
     since: Instant,
+    heat: Arc<AtomicU64>,
 }
 
 impl Texts {
     fn new() -> Self {
-        Self { by_key: HashMap::default(), bytes: ENTRY_BYTES, since: Instant::now() }
+        Self { by_key: HashMap::default(), bytes: ENTRY_BYTES, since: Instant::now(), heat: Arc::default() }
+    }
+
+    /// Keys with their bytecode.
+    fn compiled(&self) -> Vec<(Bytes, Bytes)> {
+        Vec::from_iter(self.by_key.iter().filter_map(|(key, known)| match known {
+            Known::Bytecode(bytecode) if !bytecode.is_empty() => Some((key.clone(), bytecode.clone())),
+            _ => None,
+        }))
     }
 
     fn has_room_for(&self, key: &[u8]) -> bool {
@@ -67,11 +86,14 @@ impl Weighter<Owner, Arc<Texts>> for ByBytes {
 }
 
 /// What the process keeps, of all owners.
-pub struct Kept(Cache<Owner, Arc<Texts>, ByBytes>);
+pub struct Kept {
+    texts: Cache<Owner, Arc<Texts>, ByBytes>,
+    pub own_images: OwnImages,
+}
 
 impl Kept {
     pub fn new(bytes: usize) -> Self {
-        Self(Cache::with_weighter(256, bytes as u64, ByBytes))
+        Self { texts: Cache::with_weighter(256, bytes as u64, ByBytes), own_images: OwnImages::default() }
     }
 }
 
@@ -82,14 +104,15 @@ pub struct Made {
     /// The keys that it has had to parse, and that are worth noting.
     missed: Vec<Bytes>,
     missed_bytes: usize,
+    is_hot: bool,
 }
 
 impl Made {
     pub fn new(kept: &Kept, job: &Job, lease: Epoch) -> Self {
         let owner =
             Owner { space: job.space.clone(), lease, program: job.program.clone(), code: job.code.hash };
-        let texts = kept.0.get(&owner).unwrap_or_else(|| Arc::new(Texts::new()));
-        Self { owner, texts, missed: Vec::new(), missed_bytes: 0 }
+        let texts = kept.texts.get(&owner).unwrap_or_else(|| Arc::new(Texts::new()));
+        Self { owner, texts, missed: Vec::new(), missed_bytes: 0, is_hot: false }
     }
 
     /// It is empty if the run must parse the text.
@@ -108,19 +131,23 @@ impl Made {
         &[]
     }
 
+    pub fn add_heat(&mut self, count: u32) {
+        if count >= LEAST_HEAT_OF_A_RUN && self.texts.heat.fetch_add(count.into(), Relaxed) >= ENOUGH_HEAT {
+            self.texts.heat.store(0, Relaxed);
+            self.is_hot = true;
+        }
+    }
+
     pub fn has_news(&self) -> bool {
-        !self.missed.is_empty()
+        self.is_hot || !self.missed.is_empty()
     }
 
     /// After the run of `job`: notes its new texts, and compiles those that an earlier run has made too.
     pub async fn keep(self, pool: &Pool, job: Job, mailbox: Arc<Mailbox>) {
-        let (mut texts, mut has_begun) = (Arc::unwrap_or_clone(self.texts), false);
+        let (kept, mut texts) = (&pool.shared().blueprint.kept, Arc::unwrap_or_clone(self.texts));
         for key in self.missed {
             if texts.by_key.contains_key(&key) {
-                if !std::mem::replace(&mut has_begun, true) {
-                    mailbox::end_slice().await;
-                    mailbox.lock().stage = Stage::Compiling;
-                }
+                begin_compiling(&mailbox).await;
                 let bytecode = compile(pool, &job, &key, &mailbox).await;
                 let bytecode = bytecode.filter(|it| texts.bytes + it.len() <= MOST_BYTES).unwrap_or_default();
                 texts.bytes += bytecode.len();
@@ -135,7 +162,20 @@ impl Made {
                 texts.by_key.insert(key, Known::SeenOnce);
             }
         }
-        pool.shared().blueprint.kept.0.insert(self.owner, Arc::new(texts));
+        let texts = Arc::new(texts);
+        kept.texts.insert(self.owner.clone(), texts.clone());
+        if self.is_hot && kept.own_images.has_room_for(&self.owner, &pool.shared().modules) {
+            begin_compiling(&mailbox).await;
+            kept.own_images.add(pool, (&job, &mailbox), &self.owner, texts.compiled()).await;
+        }
+    }
+}
+
+/// The run is charged for its own slices, and not for those that follow.
+async fn begin_compiling(mailbox: &Mailbox) {
+    if mailbox.lock().stage != Stage::Compiling {
+        mailbox::end_slice().await;
+        mailbox.lock().stage = Stage::Compiling;
     }
 }
 
@@ -146,6 +186,3 @@ async fn compile(pool: &Pool, job: &Job, key: &Bytes, mailbox: &Arc<Mailbox>) ->
     machine.call(Export::CompileMade).await.ok()?;
     Some(machine.run().input.clone())
 }
-
-#[cfg(test)]
-mod tests;
