@@ -7,11 +7,12 @@
 //! While the disk has room, it gives back just as much as the folder's files grow. New files then get the pages of
 //! memory that the old ones leave. A virtual machine would hand those to its host, and pay dearly to get them back.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{DirEntryExt, MetadataExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -25,6 +26,8 @@ const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// The longest that a deleted file of rows waits for others to grow: more than the time between two compactions.
 pub const LINGER: Duration = Duration::from_secs(90);
 const LOOK_WHILE_LINGERING: Duration = Duration::from_millis(200);
+/// A file of rows is written once. One that has not changed for so long is not asked for its length again.
+const FINISHED_AFTER: Duration = Duration::from_secs(10);
 const LEAST_FREE_TO_LINGER: u64 = 3 * MOST_WAITING_BYTES;
 
 /// Ends with its owner, and then lets go of all files.
@@ -85,6 +88,8 @@ struct Files {
     folder: PathBuf,
     /// With their lengths. By inode, since a file may be renamed.
     held: BTreeMap<u64, (File, u64)>,
+    /// With their lengths. Their names are never used again.
+    finished: HashMap<OsString, u64>,
     /// With their lengths, and oldest first.
     deleted: VecDeque<(File, u64, Instant)>,
     /// By how much the held files have grown, beyond what has been given back for it.
@@ -97,12 +102,14 @@ struct Files {
 impl Files {
     fn look(&mut self) -> io::Result<()> {
         let (mut gone, before) = (std::mem::take(&mut self.held), std::mem::take(&mut self.bytes));
+        let mut finished = std::mem::take(&mut self.finished);
         for entry in fs::read_dir(&self.folder)?.flatten() {
             // A new file has two names for a moment.
             if self.held.contains_key(&entry.ino()) {
                 continue;
             }
-            let bytes = entry.metadata().map_or(0, |about| about.len());
+            let known = finished.remove(&entry.file_name());
+            let bytes = self.length_of(&entry, known);
             self.bytes += bytes;
             let open =
                 || (bytes > STEP_BYTES).then(|| File::options().write(true).open(entry.path()).ok())?;
@@ -125,6 +132,18 @@ impl Files {
             }
         }
         Ok(())
+    }
+
+    fn length_of(&mut self, entry: &fs::DirEntry, known: Option<u64>) -> u64 {
+        let name = entry.file_name();
+        let ask = || {
+            let about = entry.metadata().ok()?;
+            let is_old = about.modified().is_ok_and(|at| at.elapsed().is_ok_and(|age| age > FINISHED_AFTER));
+            Some((about.len(), is_old && Path::new(&name).extension().is_some_and(|it| it == "sst")))
+        };
+        let (bytes, is_finished) = known.map(|bytes| (bytes, true)).or_else(ask).unwrap_or_default();
+        self.finished.extend(is_finished.then_some((name, bytes)));
+        bytes
     }
 
     fn waiting_bytes(&self) -> u64 {
@@ -176,6 +195,23 @@ mod tests {
         resize("new", 5);
         fs::hard_link(folder.path().join("new"), folder.path().join("link")).unwrap();
         assert_eq!([Duration::MAX, Duration::MAX, Duration::ZERO].map(steps_left), [5, 5, 0]);
+    }
+
+    #[test]
+    fn a_finished_file_is_remembered_while_it_lasts_and_then_shortened_like_any_other() {
+        let folder = tempfile::tempdir().unwrap();
+        for name in ["1.sst", "2.raftlog"] {
+            let file = File::create(folder.path().join(name)).unwrap();
+            file.set_len(3 * STEP_BYTES).and_then(|()| file.set_modified(std::time::UNIX_EPOCH)).unwrap();
+        }
+        let mut files = Files { folder: folder.path().into(), ..Files::default() };
+        for _ in 0..2 {
+            files.look().unwrap();
+            assert_eq!((files.bytes, files.finished.len(), files.held.len()), (6 * STEP_BYTES, 1, 2));
+        }
+        fs::remove_file(folder.path().join("1.sst")).unwrap();
+        files.look().unwrap();
+        assert_eq!((files.waiting_bytes(), files.finished.len()), (3 * STEP_BYTES, 0));
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! The free disk that compactions need, and how far they are behind. One deletes its old files only when it has written all the new ones.
 
+use std::collections::HashMap;
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
@@ -39,7 +40,7 @@ struct Measured {
 impl Headroom {
     pub fn at_start(state: &Path) -> Self {
         let free = crate::disk::full::free_bytes(state);
-        let limits = Limits::fitting(free, bytes_on_disk(state));
+        let limits = Limits::fitting(free, bytes_on_disk(state, &Files::default()));
         let measured = Measured { limits, claim: 0, new_bytes: 0, fill: 0.0, backlog: None };
         let (is_short, files, measuring) = Default::default();
         Self { free_bytes: free.into(), is_short, files, measuring, measured: measured.into() }
@@ -116,7 +117,8 @@ impl Rocks {
     pub fn measure_headroom(&self) {
         let _alone = self.headroom.measuring.lock();
         let (before, files) = (self.measured(), self.files());
-        let on_disk = if self.compaction.is_running() { bytes_on_disk(&self.folder.state_path()) } else { 0 };
+        let on_disk =
+            if self.compaction.is_running() { bytes_on_disk(&self.folder.state_path(), &files) } else { 0 };
         let written = on_disk.saturating_sub(self.count(properties::TOTAL_SST_FILES_SIZE));
         let limits = Limits::fitting(self.free_disk().saturating_add(written), bytes_of(files.all()));
         let planner = Planner { files: &files, limits };
@@ -138,9 +140,13 @@ impl Rocks {
     }
 }
 
-/// Of all files of rows.
-fn bytes_on_disk(state: &Path) -> u64 {
-    let files = fs::read_dir(state).into_iter().flatten().flatten();
-    let of_rows = files.filter(|file| file.path().extension().is_some_and(|it| it == "sst"));
-    of_rows.flat_map(|file| file.metadata()).map(|about| about.len()).sum()
+/// Of all files of rows. The kernel is asked only about those that are not `listed`, which are few.
+fn bytes_on_disk(state: &Path, listed: &Files) -> u64 {
+    let known =
+        HashMap::<_, _>::from_iter(listed.all().map(|it| (it.name.trim_start_matches('/'), it.bytes)));
+    let bytes = |file: fs::DirEntry| {
+        let name = file.file_name().into_string().ok().filter(|it| it.ends_with(".sst"))?;
+        known.get(&*name).copied().or_else(|| Some(file.metadata().ok()?.len()))
+    };
+    fs::read_dir(state).into_iter().flatten().flatten().filter_map(bytes).sum()
 }
