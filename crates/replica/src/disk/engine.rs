@@ -26,9 +26,8 @@ use super::{DataFolder, OpenError};
 use crate::waiting::{WAITING, Waiting};
 use crate::{Engine, EngineWrite, Import, ImportState, Piece, WriteError};
 
-// Both work in bursts of seconds, which requests should not wait behind. Neither may starve on a busy machine.
-const COMPACTION_NICENESS: i32 = 10;
-const WRITE_BACK_NICENESS: i32 = 5;
+/// Requests should not wait behind write-back and compaction, but each may need a quarter of a core that others want too.
+const NICENESS: i32 = 5;
 // Shares of the buffers' memory. While one buffer is written, the next should take no more than the first.
 const SHARE_DURING_WRITE_BACK: f64 = 0.25;
 const SHARE_WITHOUT_RESTS: f64 = 0.24;
@@ -82,9 +81,9 @@ impl DiskEngine {
     ) -> Result<Self, OpenError> {
         let budget = Budget::of(memory_bytes);
         // RocksDB starts its threads as it opens.
-        let rocks = Arc::new(giving_way(COMPACTION_NICENESS, || Rocks::open(folder, fresh, &budget))?);
-        let (write_back, written) = giving_way(WRITE_BACK_NICENESS, || write_back::start(rocks.clone()))?;
-        let compactor = giving_way(COMPACTION_NICENESS, || Compactor::start(&rocks))?;
+        let rocks = Arc::new(giving_way(NICENESS, || Rocks::open(folder, fresh, &budget))?);
+        let (write_back, written) = giving_way(NICENESS, || write_back::start(rocks.clone()))?;
+        let compactor = giving_way(NICENESS, || Compactor::start(&rocks))?;
         let pool = Pool::within(budget.buffers_bytes);
         let buffer = Arc::new(Buffer::new(1, &pool));
         let (base, measured) = (Arc::new(rocks.snapshot()), rocks.clone());
@@ -103,7 +102,7 @@ impl DiskEngine {
             throttle: Throttle::default(),
             now: Arc::default(),
             shown: VecDeque::new(),
-            importer: giving_way(WRITE_BACK_NICENESS, || Importer::start(&rocks))?,
+            importer: giving_way(NICENESS, || Importer::start(&rocks))?,
             write_back,
             written,
             sweeper: Worker::start("state-sweep", drop)?,

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
-use super::pace::{MARGIN, Pace, ROW_BYTES};
+use super::pace::{Pace, ROW_BYTES};
 
 const STINT: Duration = Duration::from_millis(1);
 /// The clock is read, and the core offered, once for this much work.
@@ -26,6 +26,8 @@ const LEAST_CORES_TO_WRITE_BACK: f64 = 0.17;
 const LEAST_TIME_TO_YIELD: f64 = 0.25;
 /// So does any work that has had less than this, as beside a neighbour that never rests.
 const LEAST_CORES_TO_YIELD: f64 = 0.1;
+/// A write-back is planned as if it cost this many times what the last one did.
+const MARGIN: f64 = 1.15;
 
 #[derive(Clone, Default)]
 pub struct Leisure(Arc<Shared>);

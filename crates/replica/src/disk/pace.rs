@@ -2,12 +2,15 @@
 
 use std::time::{Duration, Instant};
 
+use super::tuning::FILL_DURING_A_BATCH;
+
 pub const LONGEST_REST: Duration = Duration::from_millis(50);
 /// Time that was lost in waiting for a core is made up for, up to this much.
 const MOST_ARREARS: Duration = Duration::from_millis(400);
 const LEAST_CORES: f64 = 0.2;
-/// Work is planned as if it cost this many times what it did.
-pub const MARGIN: f64 = 1.15;
+/// Work is planned as if it cost this many times what it did. Lateness corrects a pace that is too slow, and nothing
+/// one that is too fast.
+const MARGIN: f64 = 1.05;
 /// What work costs is a mean over about this much of it, which is a few batches with their merges.
 const WORK_IN_COST: f64 = 2e10;
 /// In seconds and work.
@@ -68,7 +71,8 @@ impl Pace {
     /// Write-back has spent `cost` on a file. `lateness` is in batches.
     pub fn on_file(&mut self, now: Instant, work: u64, cost: Duration, lateness: f64) {
         let gap = (now - std::mem::replace(&mut self.last_file_at, now)).as_secs_f64();
-        let work = self.work_a_second.add(work as f64, gap, KEPT) * (1.0 + self.merges_per_batch.value());
+        let work = self.work_a_second.add(work as f64, gap, KEPT)
+            * (1.0 + self.merges_per_batch.value()).max(1.0 / FILL_DURING_A_BATCH);
         let needed =
             work * self.cost_of_work.value() + self.cores_of_write_back.add(cost.as_secs_f64(), gap, KEPT);
         self.cores = (MARGIN * needed).max(LEAST_CORES) * (lateness / LATENESS_TO_DOUBLE).exp2();

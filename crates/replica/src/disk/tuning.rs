@@ -41,7 +41,7 @@ pub fn buffers_fitting(free_bytes: u64) -> usize {
 /// New files are merged in batches of this many, or fewer on a tight disk. The first level's fill is counted in batches.
 pub const BATCH_FILES: usize = 16;
 /// At an even pace, the level fills by up to this much while a batch is merged.
-pub const FILL_DURING_A_BATCH: f64 = 0.5;
+pub const FILL_DURING_A_BATCH: f64 = 0.6;
 /// From here on, compaction takes more threads, and puts large merges off.
 pub const HURRIED_FILL: f64 = 1.75;
 /// From here on, writes are slowed.

@@ -328,7 +328,7 @@ impl Rocks {
         let borders = if job.is_move { Vec::new() } else { self.borders() };
         let cuts = [&job.cuts[..], &borders, &self.expected.cuts()].concat();
         let result = cutting(cuts, &self.leisure, || compact_files(&self.db, job, helpers as u32));
-        self.leisure.end_job(job.work);
+        self.leisure.end_job(if result.is_ok() { job.work } else { 0 });
         match result {
             // Its files have been merged or dropped since it was planned.
             Err(error) if error.contains("does not exist") && !self.has_all(&job.files) => Ok(()),

@@ -12,6 +12,8 @@ use super::plan::LANDING;
 use crate::disk::tuning::LAST_LEVEL;
 
 const BATCHES_AHEAD: usize = 24;
+/// Later ones would overstate the pace, since the forecast takes no row to hide another.
+const BATCHES_IN_PACE: usize = 2;
 /// Each batch counts so much less than the one before, since it is less certain.
 const DISCOUNT: f64 = 0.88;
 /// What a batch costs beside its merges, as a multiple of its new runs.
@@ -76,7 +78,7 @@ impl Shape {
 pub struct Forecast {
     /// How many of each stack's newest runs go down as one.
     pub counts: Vec<usize>,
-    /// The least work for each batch with which no merge is late.
+    /// Of the merges after this batch and the next few.
     pub work_per_batch: f64,
 }
 
@@ -104,7 +106,9 @@ impl Forecast {
                 (counts[at], totals) = (count, with_it);
             }
         }
-        let means = (1..=BATCHES_AHEAD / 4).map(|span| totals[..span].iter().sum::<f64>() / span as f64);
-        Self { counts, work_per_batch: means.fold(0.0, f64::max) }
+        Self {
+            counts,
+            work_per_batch: totals[..BATCHES_IN_PACE].iter().sum::<f64>() / BATCHES_IN_PACE as f64,
+        }
     }
 }
