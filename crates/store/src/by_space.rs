@@ -3,6 +3,8 @@
 //! An event asks the same tables for the same space several times. So a table first tries the entry that it gave last,
 //! and a space's resident keeps a [`Hint`] to turn it there. Neither is trusted: the entry's own name decides.
 
+use std::hash::Hash;
+
 use slab::Slab;
 use tidewell_model::trail::Needed;
 use tidewell_model::{HashMap, Name};
@@ -11,30 +13,31 @@ use tidewell_model::{HashMap, Name};
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Hint(usize);
 
+/// A key may have more than the name.
 #[derive(Debug)]
-pub struct BySpace<T> {
-    entries: Slab<(Name, T)>,
-    places: HashMap<Name, usize>,
+pub struct BySpace<T, K = Name> {
+    entries: Slab<(K, T)>,
+    places: HashMap<K, usize>,
     last: usize,
 }
 
-impl<T> Default for BySpace<T> {
+impl<T, K> Default for BySpace<T, K> {
     fn default() -> Self {
         Self { entries: Slab::new(), places: HashMap::default(), last: 0 }
     }
 }
 
-impl<T> BySpace<T> {
-    fn is_at(&self, place: usize, space: &Name) -> bool {
+impl<T, K: Clone + Eq + Hash> BySpace<T, K> {
+    fn is_at(&self, place: usize, space: &K) -> bool {
         self.entries.get(place).is_some_and(|(own, _)| own == space)
     }
 
-    fn place_of(&self, space: &Name) -> Option<usize> {
+    fn place_of(&self, space: &K) -> Option<usize> {
         if self.is_at(self.last, space) { Some(self.last) } else { self.places.get(space).copied() }
     }
 
     /// Makes the space's entry the first to be tried, if it has one.
-    pub fn turn_to(&mut self, space: &Name, hint: &mut Hint) {
+    pub fn turn_to(&mut self, space: &K, hint: &mut Hint) {
         if !self.is_at(hint.0, space) {
             hint.0 = self.place_of(space).unwrap_or(hint.0);
         }
@@ -42,7 +45,7 @@ impl<T> BySpace<T> {
     }
 
     /// The same without a hint. The space's trail gets what that has read.
-    pub fn look_up(&mut self, space: &Name) {
+    pub fn look_up(&mut self, space: &K) {
         self.last = Needed::BySpace.get(&self.places, space).copied().unwrap_or(self.last);
     }
 
@@ -51,27 +54,27 @@ impl<T> BySpace<T> {
         self.entries.get(self.last).into_iter().for_each(|entry| Needed::BySpace.note(entry));
     }
 
-    pub fn get(&self, space: &Name) -> Option<&T> {
+    pub fn get(&self, space: &K) -> Option<&T> {
         Some(&self.entries[self.place_of(space)?].1)
     }
 
-    pub fn get_mut(&mut self, space: &Name) -> Option<&mut T> {
+    pub fn get_mut(&mut self, space: &K) -> Option<&mut T> {
         self.last = self.place_of(space)?;
         Some(&mut self.entries[self.last].1)
     }
 
-    pub fn get_or_add(&mut self, space: &Name, new: impl FnOnce() -> T) -> &mut T {
+    pub fn get_or_add(&mut self, space: &K, new: impl FnOnce() -> T) -> &mut T {
         self.last = self.place_of(space).unwrap_or_else(|| self.add(space, new()));
         &mut self.entries[self.last].1
     }
 
-    fn add(&mut self, space: &Name, value: T) -> usize {
+    fn add(&mut self, space: &K, value: T) -> usize {
         let place = self.entries.insert((space.clone(), value));
         self.places.insert(space.clone(), place);
         place
     }
 
-    pub fn remove(&mut self, space: &Name) {
+    pub fn remove(&mut self, space: &K) {
         self.places.remove(space).inspect(|&place| drop(self.entries.remove(place)));
         self.shrink();
     }
@@ -93,16 +96,25 @@ impl<T> BySpace<T> {
         self.entries.len()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
     /// In any order.
-    pub fn iter(&self) -> impl Iterator<Item = (&Name, &T)> {
+    pub fn values(&self) -> impl Iterator<Item = &T> {
+        self.iter().map(|(_, value)| value)
+    }
+
+    /// In any order.
+    pub fn iter(&self) -> impl Iterator<Item = (&K, &T)> {
         self.entries.iter().map(|(_, (space, value))| (space, value))
     }
 }
 
-impl<T> std::ops::Index<&Name> for BySpace<T> {
+impl<T, K: Clone + Eq + Hash> std::ops::Index<&K> for BySpace<T, K> {
     type Output = T;
 
-    fn index(&self, space: &Name) -> &T {
+    fn index(&self, space: &K) -> &T {
         self.get(space).expect("the space has an entry")
     }
 }

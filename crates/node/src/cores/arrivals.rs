@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 
 use tidewell_model::outbox::Parcel;
+use tidewell_model::prefetch::prefetch;
 use tidewell_model::request::Request;
 use tidewell_model::{HashMap, Message, Name, NodeId, SpaceHash, trail};
 
@@ -11,6 +12,10 @@ use tidewell_model::{HashMap, Message, Name, NodeId, SpaceHash, trail};
 const USUAL_CALLS: usize = 256;
 /// The other targets of a call's effects run after all visits.
 const VISITED_TARGETS: usize = 6;
+/// The trails of so many visits are on their way, the present one's included, and those of so many events of each.
+const VISITS_EXPECTED: usize = 3;
+const EVENTS_EXPECTED: usize = 6;
+const EXPECTED_BYTES: usize = 512;
 
 type Call = (NodeId, Message);
 
@@ -19,6 +24,8 @@ pub(super) struct Arrivals {
     /// Each with the place of its visit's next.
     calls: Vec<(Option<Call>, Option<usize>)>,
     firsts: VecDeque<usize>,
+    /// How many of those have been expected.
+    expected: usize,
     /// Where each space has its last post, or call behind one, and its last effect, until that is taken.
     last_posts: HashMap<SpaceHash, usize>,
     last_effects: HashMap<SpaceHash, usize>,
@@ -29,16 +36,19 @@ fn visited_targets(request: &Request) -> impl Iterator<Item = &Name> {
     deliveries.iter().take(VISITED_TARGETS).map(|delivery| &delivery.target)
 }
 
-fn first_program(request: &Request) -> Option<&Name> {
-    match request {
-        Request::Post { program, .. } => Some(program),
-        Request::Deliver(all) => match &all.first()?.rows.first()?.parcel {
-            Parcel::Letter { letter, .. } => Some(&letter.program),
-            Parcel::Reply { program, .. } => Some(program),
-            _ => None,
-        },
-        _ => None,
-    }
+/// The space and program of a post, or of the first effect for each target.
+fn addresses(call: &Message) -> impl Iterator<Item = (&Name, &Name)> {
+    let (post, deliveries) = match call {
+        Message::Call { space, request: Request::Post { program, .. }, .. } => {
+            (Some((space, program)), &[][..])
+        }
+        Message::Call { request: Request::Deliver(all), .. } => (None, &all[..]),
+        _ => (None, &[][..]),
+    };
+    post.into_iter().chain(deliveries.iter().filter_map(|it| match &it.rows.first()?.parcel {
+        Parcel::Reply { program, .. } => Some((&it.target, program)),
+        parcel => Some((&it.target, &parcel.letter()?.1.program)),
+    }))
 }
 
 impl Arrivals {
@@ -63,6 +73,10 @@ impl Arrivals {
 
     /// Passes on the calls of the next visit, if one is left, and adds the spaces to `complete` that no later one is for.
     pub fn take_visit(&mut self, complete: &mut Vec<Name>, mut receive: impl FnMut(NodeId, Message)) -> bool {
+        while let Some(&first) = self.firsts.get(self.expected).filter(|_| self.expected < VISITS_EXPECTED) {
+            self.expect(first);
+            self.expected += 1;
+        }
         let Some(first) = self.firsts.pop_front() else {
             self.calls.clear();
             self.calls.shrink_to(USUAL_CALLS);
@@ -70,10 +84,8 @@ impl Arrivals {
             self.last_effects.shrink_to(USUAL_CALLS);
             return false;
         };
-        if let Some((space, program)) = self.firsts.get(1).and_then(|&later| self.program_at(later)) {
-            trail::expect(space, program);
-        }
-        if let Some((space, program)) = self.program_at(first) {
+        self.expected -= 1;
+        if let Some((space, program)) = self.calls_of(first).flat_map(addresses).next() {
             trail::follow(space);
             trail::follow_program(program);
         }
@@ -100,9 +112,20 @@ impl Arrivals {
             && !(self.last_posts.contains_key(&space) || self.last_effects.contains_key(&space))
     }
 
-    fn program_at(&self, place: usize) -> Option<(&Name, &Name)> {
-        let (_, Message::Call { space, request, .. }) = self.calls[place].0.as_ref()? else { return None };
-        Some((space, first_program(request)?))
+    /// Those of the visit that begins at this place.
+    fn calls_of(&self, first: usize) -> impl Iterator<Item = &Message> {
+        let places = std::iter::successors(Some(first), |&place| self.calls[place].1);
+        places.filter_map(|place| Some(&self.calls[place].0.as_ref()?.1))
+    }
+
+    /// Fetches the visit's trails, and the payloads that another thread has written.
+    fn expect(&self, first: usize) {
+        for call in self.calls_of(first).take(EVENTS_EXPECTED) {
+            addresses(call).take(EVENTS_EXPECTED).for_each(|(space, program)| trail::expect(space, program));
+            if let Message::Call { request: Request::Post { payload, .. }, .. } = call {
+                prefetch(&payload.as_bytes()[..payload.byte_len().min(EXPECTED_BYTES)]);
+            }
+        }
     }
 }
 

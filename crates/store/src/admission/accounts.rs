@@ -135,7 +135,7 @@ impl Accounts {
         if now >= self.sweep_at {
             self.sweep_at = now + FORGET_AFTER / 4;
             self.by_space.retain(|account| now < account.seen_at + FORGET_AFTER);
-            self.unfinished = self.by_space.iter().map(|(_, account)| account.unfinished).sum();
+            self.unfinished = self.by_space.values().map(|account| account.unfinished).sum();
         }
     }
 

@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tidewell_model::message::CallId;
 use tidewell_model::request::Request;
-use tidewell_model::{HashMap, Millis, Name, NodeId, SpaceHash};
+use tidewell_model::{Millis, Name, NodeId, SpaceHash};
 
 use super::Micros;
+use crate::by_space::BySpace;
 
 /// After this a call is refused if its class surges, by class.
 const SURGE_WAIT: [f32; 2] = [80.0, 40.0];
@@ -122,7 +123,7 @@ impl SpaceQueue {
 
 #[derive(Debug, Default)]
 pub struct Queue {
-    lines: HashMap<LineId, SpaceQueue>,
+    lines: BySpace<SpaceQueue, LineId>,
     /// Each line is in its class's, unless it is parked until its shard's log has caught up.
     turns: [BTreeMap<QueuePlace, LineId>; 2],
     parked: Vec<LineId>,
@@ -148,7 +149,7 @@ impl Queue {
     /// Whether a call may go on at once.
     pub fn pass(&mut self, call: &Arrival, weight: usize, class: Class) -> bool {
         let may_pass = self.turns[..=class as usize].iter().all(BTreeMap::is_empty)
-            && (self.lines.is_empty() || !self.lines.contains_key(&call.line()))
+            && (self.lines.is_empty() || self.lines.get(&call.line()).is_none())
             && self.taken_this_round < ROUND_WEIGHT
             && !self.is_closed;
         self.taken_this_round += if may_pass { weight } else { 0 };
@@ -175,8 +176,7 @@ impl Queue {
         }
         self.mean_cost = (15 * self.mean_cost + waiting.cost) / 16;
         let used = claim.used.max(self.clock.saturating_sub(HEAD_START * self.mean_cost));
-        let line =
-            self.lines.entry(id.clone()).or_insert_with(|| SpaceQueue { used, ..SpaceQueue::default() });
+        let line = self.lines.get_or_add(&id, || SpaceQueue { used, ..SpaceQueue::default() });
         (line.weight, self.weight) = (line.weight + waiting.weight, self.weight + waiting.weight);
         let is_senior = line.calls.len() == 1 && waiting.advantage > line.calls[0].advantage;
         line.calls.push_back(waiting);
@@ -191,7 +191,7 @@ impl Queue {
     fn renew_turn(&mut self, id: LineId) {
         let Some(line) = self.lines.get_mut(&id) else { return };
         self.turns[line.turn.0 as usize].remove(&line.turn.1);
-        let Some(first) = line.calls.front() else { return drop(self.lines.remove(&id)) };
+        let Some(first) = line.calls.front() else { return self.lines.remove(&id) };
         let advantage = line.calls.iter().take(2).map(|it| it.advantage).fold(1.0, f32::max);
         let forward = (HEAD_START as f32 * (advantage - 1.0) * self.mean_cost as f32) as i64;
         let (class, place) = match line.usual {
@@ -248,7 +248,7 @@ impl Queue {
     ) -> Option<(Waiting, Option<Micros>)> {
         while self.taken_this_round < ROUND_WEIGHT {
             let id = self.turns[class as usize].first_key_value()?.1.clone();
-            let line = &self.lines[&id];
+            let line = self.lines.get_mut(&id).expect("a space with a turn has a line");
             if is_congested(id.space.space_hash()) {
                 self.park(now, id);
             } else if line.must_refuse_first(now, self.surges) {

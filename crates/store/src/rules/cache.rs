@@ -33,6 +33,7 @@ struct CachedProgram {
     accepts_all_senders: bool,
 }
 
+/// Every event fetches all of it, so what few need is boxed.
 #[derive(Debug, Default)]
 pub struct Cache {
     /// Some of the events that have rows.
@@ -48,9 +49,9 @@ pub struct Cache {
     pub(super) has_no_orphans: bool,
     pub(super) has_removed_programs: Option<bool>,
     /// All unconsumed changes, once they have been needed.
-    pub(super) changes: Option<Changes>,
-    pub(super) triggers: Option<Triggers>,
-    pub(super) followed_inputs: Option<FollowedInputs>,
+    pub(super) changes: Option<Box<Changes>>,
+    pub(super) triggers: Option<Box<Triggers>>,
+    pub(super) followed_inputs: Option<Box<FollowedInputs>>,
     pub(super) lags: Lags,
     pub(super) declarations: Option<Declarations>,
     pub(super) periods: CachedPeriods,
@@ -73,8 +74,8 @@ impl Cache {
             + self.tallies.bytes()
             + self.marks.bytes()
             + self.outbox_ends.bytes()
-            + self.changes.as_ref().map_or(0, Changes::bytes)
-            + self.triggers.as_ref().map_or(0, Triggers::bytes)
+            + self.changes.as_deref().map_or(0, Changes::bytes)
+            + self.triggers.as_deref().map_or(0, Triggers::bytes)
             + self.followed_inputs.as_ref().map_or(0, |inputs| inputs.bytes)
     }
 

@@ -74,7 +74,7 @@ pub(in crate::rules) struct Changes {
 
 impl Changes {
     pub fn bytes(&self) -> usize {
-        self.row_bytes + self.overtaken_by.as_ref().map_or(0, |(_, runs)| runs.bytes())
+        size_of::<Self>() + self.row_bytes + self.overtaken_by.as_ref().map_or(0, |(_, runs)| runs.bytes())
     }
 
     /// Those up to `last`, oldest first.
@@ -126,7 +126,7 @@ impl Edit<'_, part::Changes> {
         if derives || self.header.lease.is_some() {
             if self.header.change_weight == 0 {
                 *self.header.change_floor_mut() = change.seq - 1;
-                *self.cache.changes_mut() = Some(Changes::default());
+                *self.cache.changes_mut() = Some(Box::default());
             }
             let touched = Touched::of(&change, changes_followers);
             *self.header.change_weight_mut() += touched.weight;
@@ -173,6 +173,7 @@ impl Edit<'_, part::Changes> {
                 if left == 0 { 0 } else { self.header.change_weight.saturating_sub(change.weight).max(left) };
             *self.header.change_floor_mut() = change.seq;
             self.delete(&CHANGES, &change.seq);
+            self.cache.changes_mut().take_if(|_| left == 0);
         }
         Ok(())
     }
@@ -191,7 +192,7 @@ impl Edit<'_, part::Changes> {
                 }
                 Ok(true)
             })?;
-            *self.cache.changes_mut() = Some(changes);
+            *self.cache.changes_mut() = Some(Box::new(changes));
         }
         Ok(self.cache.changes_mut().get_or_insert_default())
     }

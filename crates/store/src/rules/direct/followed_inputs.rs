@@ -109,7 +109,7 @@ impl Edit<'_, part::Followed> {
     pub(super) fn followed_inputs(&mut self) -> Result<&FollowedInputs> {
         let inputs = match self.cache.followed_inputs_mut().take() {
             Some(inputs) => inputs,
-            None => self.find_followed_inputs()?,
+            None => Box::new(self.find_followed_inputs()?),
         };
         Ok(self.cache.followed_inputs_mut().insert(inputs))
     }

@@ -54,7 +54,7 @@ enum Lag {
     /// No step has touched their inputs.
     None,
     /// One has, and these have followed it.
-    OneStep { later: Step },
+    OneStep { later: Box<Step> },
     #[default]
     Unknown,
 }
@@ -62,7 +62,7 @@ enum Lag {
 impl Lag {
     fn take(&mut self, step: &Step, inputs: &FollowedInputs) {
         match self {
-            Self::None if step.touches(inputs) => *self = Self::OneStep { later: Step::default() },
+            Self::None if step.touches(inputs) => *self = Self::OneStep { later: Box::default() },
             Self::OneStep { .. } if step.touches(inputs) => *self = Self::Unknown,
             Self::OneStep { later } => {
                 later.docs.extend_from_slice(&step.docs);
@@ -145,7 +145,7 @@ impl Edit<'_, part::Followed> {
         let free = match Lag::None.through(wave, changes, known) {
             Lag::OneStep { later } if later.touches(&known.added_by(wave)) => Lag::Unknown,
             // Either there are none, or the values are now current.
-            Lag::OneStep { .. } => Lag::OneStep { later: Step::default() },
+            Lag::OneStep { .. } => Lag::OneStep { later: Box::default() },
             other => other,
         };
         Ok(Lags { free, all })

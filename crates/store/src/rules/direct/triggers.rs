@@ -46,7 +46,7 @@ fn trigger_bytes(program: &Name, prefix: &Text) -> usize {
 
 impl Triggers {
     pub fn bytes(&self) -> usize {
-        self.bytes + self.on_derived_values.len() * PREFIX_BYTES
+        size_of::<Self>() + self.bytes + self.on_derived_values.len() * PREFIX_BYTES
     }
 
     pub fn add(&mut self, program: &Name, prefixes: &[Text]) {
@@ -493,7 +493,7 @@ impl Edit<'_, part::Triggers> {
                 }
                 Ok(true)
             })?;
-            *self.cache.triggers_mut() = Some(triggers);
+            *self.cache.triggers_mut() = Some(Box::new(triggers));
         }
         Ok(self.cache.triggers_mut().get_or_insert_default())
     }

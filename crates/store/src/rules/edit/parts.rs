@@ -185,22 +185,22 @@ parts! {
         header deriving_programs_mut: u64 = cold.setup.deriving_programs;
         header triggering_programs_mut: u64 = cold.setup.triggering_programs;
         cache declarations_mut: Option<Declarations> = declarations;
-        cache followed_inputs_mut: Option<FollowedInputs> = followed_inputs;
+        cache followed_inputs_mut: Option<Box<FollowedInputs>> = followed_inputs;
         cache has_removed_programs_mut: Option<bool> = has_removed_programs;
-        cache triggers_mut: Option<Triggers> = triggers;
+        cache triggers_mut: Option<Box<Triggers>> = triggers;
     }
     Changes {
         calls;
         header change_floor_mut: Seq = change_floor;
         header change_weight_mut: u64 = change_weight;
         header derived_change_mut: Seq = derived_change;
-        cache changes_mut: Option<Changes> = changes;
+        cache changes_mut: Option<Box<Changes>> = changes;
         gathered items_mut: Vec<FeedItem> = holder.items;
     }
     Triggers {
         calls changes, followed, outcomes, programs, queue, quota, timers;
         header deferral_mut: Option<Deferral> = cold.setup.deferral;
-        cache triggers_mut: Option<Triggers> = triggers;
+        cache triggers_mut: Option<Box<Triggers>> = triggers;
     }
     Followed {
         calls changes, outcomes, triggers;
@@ -209,7 +209,7 @@ parts! {
         header has_had_gaps_mut: bool = cold.setup.has_had_gaps;
         header stale_count_mut: u64 = stale_count;
         cache lags_mut: Lags = lags;
-        cache followed_inputs_mut: Option<FollowedInputs> = followed_inputs;
+        cache followed_inputs_mut: Option<Box<FollowedInputs>> = followed_inputs;
     }
     Quota {
         calls expiry, failures, programs, triggers;
