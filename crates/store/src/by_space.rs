@@ -39,7 +39,7 @@ impl<T, K: Clone + Eq + Hash> BySpace<T, K> {
     /// Makes the space's entry the first to be tried, if it has one.
     pub fn turn_to(&mut self, space: &K, hint: &mut Hint) {
         if !self.is_at(hint.0, space) {
-            hint.0 = self.place_of(space).unwrap_or(hint.0);
+            hint.0 = self.place_of(space).unwrap_or(usize::MAX);
         }
         self.last = hint.0;
     }
@@ -49,7 +49,12 @@ impl<T, K: Clone + Eq + Hash> BySpace<T, K> {
         self.last = Needed::BySpace.get(&self.places, space).copied().unwrap_or(self.last);
     }
 
-    /// Of the entry that it has last turned to.
+    /// The entry that it has just turned to, if there was one.
+    pub fn turned_to(&self) -> Option<&T> {
+        self.entries.get(self.last).map(|(_, value)| value)
+    }
+
+    /// Of that entry.
     pub fn leave_trail(&self) {
         self.entries.get(self.last).into_iter().for_each(|entry| Needed::BySpace.note(entry));
     }
@@ -74,9 +79,10 @@ impl<T, K: Clone + Eq + Hash> BySpace<T, K> {
         place
     }
 
-    pub fn remove(&mut self, space: &K) {
-        self.places.remove(space).inspect(|&place| drop(self.entries.remove(place)));
+    pub fn remove(&mut self, space: &K) -> Option<T> {
+        let (_, value) = self.entries.remove(self.places.remove(space)?);
         self.shrink();
+        Some(value)
     }
 
     pub fn retain(&mut self, mut keep: impl FnMut(&T) -> bool) {
@@ -140,11 +146,11 @@ mod tests {
                     table.retain(|value| value % 16 == 0);
                     expected.retain(|_, value| *value % 16 == 0);
                 }
-                1..400 => {
-                    table.remove(&space);
-                    expected.remove(&space);
+                1..400 => assert_eq!(table.remove(&space), expected.remove(&space)),
+                400..1_600 => {
+                    table.turn_to(&space, &mut hints[number]);
+                    assert_eq!(table.turned_to(), expected.get(&space));
                 }
-                400..1_600 => table.turn_to(&space, &mut hints[number]),
                 1_600..2_000 => table.look_up(&space),
                 2_000..2_400 => assert_eq!(table.get_mut(&space), expected.get_mut(&space)),
                 _ => assert_eq!(

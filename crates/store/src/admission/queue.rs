@@ -191,7 +191,7 @@ impl Queue {
     fn renew_turn(&mut self, id: LineId) {
         let Some(line) = self.lines.get_mut(&id) else { return };
         self.turns[line.turn.0 as usize].remove(&line.turn.1);
-        let Some(first) = line.calls.front() else { return self.lines.remove(&id) };
+        let Some(first) = line.calls.front() else { return drop(self.lines.remove(&id)) };
         let advantage = line.calls.iter().take(2).map(|it| it.advantage).fold(1.0, f32::max);
         let forward = (HEAD_START as f32 * (advantage - 1.0) * self.mean_cost as f32) as i64;
         let (class, place) = match line.usual {

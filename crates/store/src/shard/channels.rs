@@ -5,12 +5,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use smallvec::SmallVec;
 use tidewell_model::load::Versioned;
 use tidewell_model::storage::HashRange;
+use tidewell_model::trail::Needed;
 use tidewell_model::watch::{ChannelId, Continuation, Position, Push, Target, TargetMap};
-use tidewell_model::{BootId, DocId, HashMap, Message, Millis, Name, NodeId};
+use tidewell_model::{BootId, DocId, Message, Millis, Name, NodeId};
 
 use crate::Action;
+use crate::by_space::{BySpace, Hint};
 use crate::context::Asker;
 use crate::format::{Header, encode};
 use crate::problem::{Problem, Result};
@@ -22,6 +25,8 @@ const HOLDER_IS_LATE: Millis = 2_000;
 const MAX_BYTES: usize = 256 << 20;
 const SPACE_BYTES: usize = 32 << 20;
 const TARGET_BYTES: usize = 256;
+/// They tell which of about a hundred ids are not watched.
+const TABLE_BYTES_IN_A_TRAIL: usize = 128;
 
 /// One start of a node.
 type Subscriber = (NodeId, BootId);
@@ -37,7 +42,8 @@ struct Channel {
 
 #[derive(Debug, Default)]
 struct Watched {
-    subscribers: TargetMap<BTreeSet<Subscriber>>,
+    /// Each list is in order. Most have one, which then lies in the table.
+    subscribers: TargetMap<SmallVec<[Subscriber; 1]>>,
     /// Those whose last push was not settled.
     unsettled: BTreeSet<Subscriber>,
     bytes: usize,
@@ -47,7 +53,7 @@ struct Watched {
 pub struct Channels {
     last_id: ChannelId,
     open: BTreeMap<Subscriber, Channel>,
-    spaces: HashMap<Name, Watched>,
+    spaces: BySpace<Watched>,
     /// Spaces whose derived values are not current, and from when on that is reason for doubt.
     stale: BTreeMap<Name, Millis>,
     /// Watched spaces that no executor could take.
@@ -56,6 +62,22 @@ pub struct Channels {
     next_sweep: Millis,
     /// The shard is being split, and its halves may take them over.
     pub may_go_on: bool,
+}
+
+type Docs = Vec<(DocId, Option<Versioned>)>;
+
+/// What one edit has for each subscriber, in their order.
+#[derive(Default)]
+struct Pushes(SmallVec<[(Subscriber, Docs); 2]>);
+
+impl Pushes {
+    fn of(&mut self, subscriber: Subscriber) -> &mut Docs {
+        let place = self.0.binary_search_by_key(&subscriber, |(own, _)| *own).unwrap_or_else(|place| {
+            self.0.insert(place, (subscriber, Vec::new()));
+            place
+        });
+        &mut self.0[place].1
+    }
 }
 
 fn subscriber(asker: Asker) -> Subscriber {
@@ -80,7 +102,7 @@ impl Channels {
         Self {
             last_id: xxhash_rust::xxh3::xxh3_64(&encode(leadership)),
             open: BTreeMap::new(),
-            spaces: HashMap::default(),
+            spaces: BySpace::default(),
             stale: BTreeMap::new(),
             homeless: BTreeSet::new(),
             bytes: 0,
@@ -89,8 +111,18 @@ impl Channels {
         }
     }
 
-    pub fn is_watched(&self, space: &Name) -> bool {
-        self.spaces.contains_key(space)
+    /// The next calls will be about this space. True if it is watched.
+    pub fn turn_to(&mut self, space: &Name, watchers: &mut Hint) -> bool {
+        self.spaces.turn_to(space, watchers);
+        self.spaces.turned_to().is_some()
+    }
+
+    /// For that space.
+    pub fn leave_trail(&self) {
+        if let Some(watched) = self.spaces.turned_to() {
+            self.spaces.leave_trail();
+            Needed::BySpace.note_parts(&watched.subscribers, TABLE_BYTES_IN_A_TRAIL);
+        }
     }
 
     pub fn homeless(&self, limit: usize) -> Vec<Name> {
@@ -113,8 +145,10 @@ impl Channels {
         });
         channel.renewed_at = now;
         for target in targets {
-            let watched = self.spaces.entry(space.clone()).or_default();
-            if watched.subscribers.entry(&target).insert(subscriber) {
+            let watched = self.spaces.get_or_add(space, Watched::default);
+            let subscribers = watched.subscribers.entry(&target);
+            if let Err(place) = subscribers.binary_search(&subscriber) {
+                subscribers.insert(place, subscriber);
                 watched.bytes += weight(&target);
                 self.bytes += weight(&target);
             }
@@ -179,23 +213,26 @@ impl Channels {
             let from = if header.stale_count > 0 { now } else { now + HOLDER_IS_LATE };
             self.stale.entry(space.clone()).and_modify(|at| *at = from.min(*at)).or_insert(from);
         }
-        let mut pushes = BTreeMap::<Subscriber, Vec<(DocId, Option<Versioned>)>>::new();
+        if written.is_empty() && watched.unsettled.is_empty() {
+            return;
+        }
+        let mut pushes = Pushes::default();
         for doc in written {
             for subscriber in watched.subscribers.selecting(&doc.0).flatten() {
-                let docs = pushes.entry(*subscriber).or_default();
+                let docs = pushes.of(*subscriber);
                 if docs.last().is_none_or(|last| last.0 != doc.0) {
                     docs.push(doc.clone());
                 }
             }
         }
-        if settled {
-            for subscriber in std::mem::take(&mut watched.unsettled) {
-                pushes.entry(subscriber).or_default();
-            }
-        } else {
-            watched.unsettled.extend(pushes.keys());
+        if !settled {
+            watched.unsettled.extend(pushes.0.iter().map(|(subscriber, _)| subscriber));
+        } else if !watched.unsettled.is_empty() {
+            std::mem::take(&mut watched.unsettled)
+                .into_iter()
+                .for_each(|subscriber| _ = pushes.of(subscriber));
         }
-        for (subscriber, docs) in pushes {
+        for (subscriber, docs) in pushes.0 {
             let Some(channel) = self.open.get_mut(&subscriber) else { continue };
             channel.pushed += 1;
             let (channel, number, space, seq) = (channel.id, channel.pushed, space.clone(), header.seq);
@@ -224,11 +261,11 @@ impl Channels {
                 continue;
             }
             for space in targets.keys() {
-                let Some((space, watched)) = whole.spaces.remove_entry(space) else { continue };
-                self.stale.extend(whole.stale.remove_entry(&space));
-                self.homeless.extend(whole.homeless.take(&space));
+                let Some(watched) = whole.spaces.remove(space) else { continue };
+                self.stale.extend(whole.stale.remove_entry(space));
+                self.homeless.extend(whole.homeless.take(space));
                 self.bytes += watched.bytes;
-                self.spaces.insert(space, watched);
+                *self.spaces.get_or_add(space, Watched::default) = watched;
             }
             self.last_id = self.last_id.wrapping_add(1);
             self.open.insert(subscriber, Channel { id: self.last_id, pushed: 0, targets, ..*old });
@@ -262,7 +299,7 @@ impl Channels {
     fn forget(&mut self, subscriber: Subscriber, space: &Name, target: &Target) {
         let watched = self.spaces.get_mut(space).expect("a channel's targets are all indexed");
         let subscribers = watched.subscribers.entry(target);
-        subscribers.remove(&subscriber);
+        subscribers.retain(|other| *other != subscriber);
         if subscribers.is_empty() {
             watched.subscribers.remove(target);
         }

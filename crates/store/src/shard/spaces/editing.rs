@@ -104,6 +104,7 @@ impl Shard {
     ) -> Result<bool> {
         let (now, beginnings, ration) = (context.now, self.standing.beginnings(), context.ration());
         let age = self.age(now);
+        let is_watched = self.channels.turn_to(space, &mut self.spaces.residents[place].watchers);
         let (may_have_own_rows, trims) = self.drain.for_an_edit_of(space);
         let setting = Setting {
             now,
@@ -128,7 +129,7 @@ impl Shard {
             keyring: &self.config.keyring,
             rollouts: &self.rollout.rollouts,
             executors: context.executors,
-            is_watched: self.channels.is_watched(space),
+            is_watched,
             is_logged: self.recorder.covers(space),
             skipping_is_next: self.life.restores().waiting_to_close(space, now.mono).is_some()
                 || self.waiting.skipping_is_next(space),
@@ -239,6 +240,7 @@ impl Shard {
         if is_first {
             self.leases.turn_to(space, &mut resident.watch);
             self.leases.leave_trail();
+            self.channels.leave_trail();
             context.admission.leave_trail();
         }
 

@@ -26,9 +26,10 @@ pub struct Resident {
     pub open: Option<usize>,
     pub feed: OpenFeed,
     pub horizon: Horizon,
-    /// Where admission and the leases have their entries.
+    /// Where admission, the leases and the channels have their entries.
     pub account: Hint,
     pub watch: Hint,
+    pub watchers: Hint,
     was_used: bool,
 }
 
@@ -138,9 +139,20 @@ impl Residents {
             return Ok(place);
         }
         let prefix = SpacePrefix::of(space);
-        let (header, (cache, open, feed, horizon, account, watch)) = (header(&prefix)?, Default::default());
-        let resident =
-            Resident { prefix, header, cache, open, feed, horizon, account, watch, was_used: false };
+        let (header, (cache, open, feed, horizon, account, watch, watchers)) =
+            (header(&prefix)?, Default::default());
+        let resident = Resident {
+            prefix,
+            header,
+            cache,
+            open,
+            feed,
+            horizon,
+            account,
+            watch,
+            watchers,
+            was_used: false,
+        };
         Ok(self.add(space.clone(), Box::new(resident)))
     }
 
