@@ -390,6 +390,10 @@ impl Admission {
         }
     }
 
+    pub(crate) fn is_over_its_level(&self) -> bool {
+        self.spare.is_over_its_level()
+    }
+
     pub(crate) fn has_spare_time(&self) -> bool {
         self.spare.left() > 0
     }

@@ -4,8 +4,9 @@
 //! may be dropped at any time. It starts empty with each leadership, and learns of rows from the writes of each
 //! finished edit, whichever rule has made them.
 
-mod by_period;
+mod all_keys;
 mod by_time;
+mod filling;
 mod filter;
 
 use std::collections::VecDeque;
@@ -13,52 +14,38 @@ use std::collections::VecDeque;
 use tidewell_model::storage::{HashRange, Period, ReadError, View};
 use tidewell_model::{HashMap, Millis, Name, Now, UnixMs, mark};
 
-use self::by_period::PeriodKeys;
+use self::all_keys::AllKeys;
 use self::by_time::RecentKeys;
 pub use self::filter::Digest;
-use crate::format::{Header, SpacePrefix};
+use self::filter::{BEST_BITS_PER_KEY, Filter};
+use crate::format::{Header, Reader, SpacePrefix};
+use crate::problem::{Problem, Result};
 use crate::rules::Periods;
 
-/// A filter is filled by one step for this many reads that it would have saved, which cost about as much as the step.
-/// So the busiest are whole first, and a quiet space's is never filled.
-const READS_PER_STEP: usize = 16;
 const STEP_INTERVAL: Millis = 10;
+/// In each of those, on a lane that has time. A busy one takes one.
+const MOST_STEPS: usize = 4;
+/// A space takes so many steps in a row, so that few have two filters at once, and none keeps the others waiting.
+const STEPS_PER_TURN: u32 = 32;
+/// A filter with so many bits for each key spares the most reads for its size. Rather than get fewer, some spaces go without.
+const FEWEST_BITS_PER_KEY: usize = 3;
+const MOST_HALVED_AT_ONCE: usize = 256;
 /// Each space is tidied about once in this while.
 const TIDYING_TAKES: Millis = 10_000;
 const MOST_TIDIED_PER_STEP: usize = 16;
 /// With its places in the map and the queues.
-const SPACE_BYTES: usize = 256;
+const SPACE_BYTES: usize = size_of::<SpaceKeys>() + 128;
 
 #[derive(Debug, Default)]
 struct SpaceKeys {
     recent: Option<RecentKeys>,
-    periods: Vec<(Period, PeriodKeys)>,
+    all: AllKeys,
 }
 
 impl SpaceKeys {
     fn bytes(&self) -> usize {
-        let periods = self.periods.iter().map(|it| size_of_val(it) + it.1.bytes());
-        SPACE_BYTES + self.recent.as_ref().map_or(0, RecentKeys::bytes) + periods.sum::<usize>()
+        SPACE_BYTES + self.recent.as_ref().map_or(0, RecentKeys::bytes) + self.all.bytes()
     }
-
-    fn of(&mut self, period: Period) -> Option<&mut PeriodKeys> {
-        self.periods.iter_mut().find(|it| it.0 == period).map(|it| &mut it.1)
-    }
-
-    fn begin(&mut self, period: Period, keys: PeriodKeys, spare: usize) {
-        if spare > 0 && self.of(period).is_none() {
-            self.periods.reserve_exact(1);
-            self.periods.push((period, keys));
-        }
-    }
-}
-
-/// A row that is written to a period's table of keys.
-pub struct KeyRow<'a> {
-    pub period: Period,
-    /// All of it, which ends with the digest.
-    pub key: &'a [u8],
-    pub time: KeyTime,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -74,7 +61,7 @@ pub enum KeyTime {
 /// How many more bytes each kind of filter may take.
 struct Spare {
     by_time: usize,
-    by_period: usize,
+    all: usize,
 }
 
 #[derive(Debug, Default)]
@@ -82,9 +69,13 @@ pub struct KnownKeys {
     spaces: HashMap<Name, SpaceKeys>,
     /// Each of those once.
     to_tidy: VecDeque<Name>,
-    to_fill: VecDeque<(Name, Period)>,
+    /// Those that have paid for a step, and maybe others.
+    to_fill: VecDeque<Name>,
+    steps: u32,
     next_step_at: Millis,
     tidied_until: Millis,
+    /// How many the filters of all keys are for.
+    keys: usize,
     bytes: usize,
     max_bytes: usize,
 }
@@ -100,12 +91,12 @@ impl KnownKeys {
         let taken: VecDeque<_>;
         (taken, other.to_tidy) = other.to_tidy.drain(..).partition(is_taken);
         for space in taken {
-            let keys = other.spaces.remove(&space).expect("only known spaces are tidied");
-            (self.bytes, other.bytes) = (self.bytes + keys.bytes(), other.bytes - keys.bytes());
+            let keys = other.remove(&space).expect("only known spaces are tidied");
+            (self.bytes, self.keys) = (self.bytes + keys.bytes(), self.keys + keys.all.keys());
             self.spaces.insert(space.clone(), keys);
             self.to_tidy.push_back(space);
         }
-        self.to_fill.extend(other.to_fill.iter().filter(|(space, _)| is_taken(space)).cloned());
+        self.to_fill.extend(other.to_fill.iter().filter(|space| is_taken(space)).cloned());
         // So that a lower bound takes effect.
         self.max_bytes = self.max_bytes.max(self.bytes);
     }
@@ -119,20 +110,46 @@ impl KnownKeys {
     }
 
     pub fn set_max_bytes(&mut self, max_bytes: usize) {
-        while max_bytes < self.max_bytes.min(self.bytes)
+        if max_bytes >= std::mem::replace(&mut self.max_bytes, max_bytes) {
+            return;
+        }
+        self.halve_until(max_bytes, self.fair_bits(0), self.to_tidy.len());
+        while max_bytes < self.bytes
             && let Some(space) = self.to_tidy.pop_front()
         {
             self.remove(&space);
         }
-        self.max_bytes = max_bytes;
     }
 
-    fn remove(&mut self, space: &Name) {
-        self.bytes -= self.spaces.remove(space).map_or(0, |keys| keys.bytes());
+    fn remove(&mut self, space: &Name) -> Option<SpaceKeys> {
+        let keys = self.spaces.remove(space)?;
+        (self.bytes, self.keys) = (self.bytes - keys.bytes(), self.keys - keys.all.keys());
+        Some(keys)
+    }
+
+    /// The last eighth is for recent keys, where a byte saves far more reads.
+    fn max_bytes_for_all(&self) -> usize {
+        self.max_bytes - self.max_bytes / 8
+    }
+
+    /// For each key, if so many more are to fit.
+    fn fair_bits(&self, more_keys: usize) -> usize {
+        8 * self.max_bytes_for_all().saturating_sub(self.spaces.len() * SPACE_BYTES)
+            / (self.keys + more_keys).max(1)
+    }
+
+    /// Goes through up to so many spaces, in turn.
+    fn halve_until(&mut self, bytes: usize, fair_bits: usize, spaces: usize) {
+        for _ in 0..spaces {
+            let Some(space) = self.to_tidy.pop_front_if(|_| self.bytes > bytes) else { break };
+            self.change(&space, |keys, _| keys.all.halve_above(fair_bits.max(2 * FEWEST_BITS_PER_KEY - 1)));
+            self.to_tidy.push_back(space);
+        }
     }
 
     /// Does nothing if nothing is known of the space, and there is no room for it.
     fn change<T>(&mut self, space: &Name, change: impl FnOnce(&mut SpaceKeys, Spare) -> T) -> Option<T> {
+        let for_all = self.max_bytes_for_all();
         let keys = match self.spaces.get_mut(space) {
             Some(keys) => keys,
             None if self.bytes + SPACE_BYTES > self.max_bytes => return None,
@@ -142,10 +159,19 @@ impl KnownKeys {
                 self.spaces.entry(space.clone()).or_default()
             }
         };
-        // The last eighth is for recent keys, where a byte saves far more reads.
-        let (by_time, before) = (self.max_bytes.saturating_sub(self.bytes), keys.bytes());
-        let value = change(keys, Spare { by_time, by_period: by_time.saturating_sub(self.max_bytes / 8) });
-        self.bytes = self.bytes + keys.bytes() - before;
+        let before = (keys.bytes(), keys.all.keys(), keys.all.is_step_due());
+        let value = change(
+            keys,
+            Spare {
+                by_time: self.max_bytes.saturating_sub(self.bytes),
+                all: for_all.saturating_sub(self.bytes),
+            },
+        );
+        (self.bytes, self.keys) =
+            (self.bytes + keys.bytes() - before.0, self.keys + keys.all.keys() - before.1);
+        if keys.all.is_step_due() && !before.2 {
+            self.to_fill.push_back(space.clone());
+        }
         Some(value)
     }
 
@@ -156,76 +182,88 @@ impl KnownKeys {
         key: (&Digest, Option<UnixMs>),
         periods: &mut Periods,
     ) {
-        self.rule_out((space, header), key, periods)
-            .into_iter()
-            .for_each(|period| self.count_read(space, period));
+        let unfiltered = self.rule_out((space, header), key, periods);
+        if let Some(&newest) = periods.first().filter(|_| unfiltered > 0) {
+            self.change(space, |keys, _| keys.all.pay_for_reads(unfiltered, newest));
+        }
     }
 
-    /// The same, but it only tells which periods lack a filter, and earns them none.
+    /// The same, but it only tells how many periods lack a filter, and pays for none.
     pub fn rule_out(
         &self,
         (space, header): (&Name, &Header),
         (digest, made_at): (&Digest, Option<UnixMs>),
         periods: &mut Periods,
-    ) -> Periods {
+    ) -> usize {
         let (keys, stored) = (self.spaces.get(space), RecentKeys::above_mark_of(header));
         let recent = keys.and_then(|keys| keys.recent.as_ref()).unwrap_or(&stored);
-        let mut unfiltered = Periods::new();
+        // One filter serves all periods.
+        let (mut may_hold, mut unfiltered) = (None, 0);
         periods.retain(|&mut period| {
             if let Some(made_at) = made_at.filter(|&made_at| recent.covers(period, made_at)) {
                 mark!("a key is judged by its time");
                 return recent.may_hold(digest, made_at);
             }
-            let known = keys.and_then(|keys| keys.periods.iter().find(|it| it.0 == period)).map(|it| &it.1);
-            if matches!(known, None | Some(PeriodKeys::Filling { .. })) {
-                unfiltered.push(period);
-            }
-            !known.is_some_and(|known| known.rules_out(digest))
+            let filter = keys.and_then(|keys| keys.all.filter_of(period));
+            unfiltered += usize::from(filter.is_none());
+            filter.is_none_or(|filter| *may_hold.get_or_insert_with(|| filter.may_hold(digest)))
         });
         unfiltered
     }
 
-    fn count_read(&mut self, space: &Name, period: Period) {
-        let has_earned_step = self.change(space, |keys, spare| {
-            keys.begin(period, PeriodKeys::unread(), spare.by_period);
-            let Some(PeriodKeys::Filling { reads, .. }) = keys.of(period) else { return false };
-            *reads += 1;
-            *reads == READS_PER_STEP
-        });
-        if has_earned_step == Some(true) {
-            self.to_fill.push_back((space.clone(), period));
-        }
-    }
-
-    /// `before` is a header that accounts for all earlier rows.
-    pub fn add(&mut self, (space, before): (&Name, &Header), KeyRow { period, key, time }: KeyRow<'_>) {
+    /// Takes all rows that one edit writes to tables of keys, by their whole keys. `before` is the header that it found.
+    pub fn add<'a>(
+        &mut self,
+        (space, before): (&Name, &Header),
+        rows: impl Iterator<Item = (Period, &'a [u8])>,
+        time: KeyTime,
+    ) {
         self.change(space, |keys, mut spare| {
-            match (time, key.last_chunk()) {
-                (KeyTime::None, _) if before.cold.expiry.periods.is_none_or(|(_, last)| last < period) => {
-                    keys.begin(period, PeriodKeys::Whole(Default::default()), spare.by_period);
+            let mut is_first = before.cold.expiry.periods.is_none();
+            for (period, digest) in rows.filter_map(|(period, key)| Some((period, key.last_chunk()?))) {
+                match time {
+                    KeyTime::MadeAt(made_at) => {
+                        let recent = keys.recent.take().unwrap_or_else(|| RecentKeys::above_mark_of(before));
+                        keys.recent = recent.with(digest, made_at, &mut spare.by_time);
+                    }
+                    _ if std::mem::take(&mut is_first) => keys.all = AllKeys::none_before(period),
+                    _ => keys.all.pay_for_key(),
                 }
-                (KeyTime::None, _) => {}
-                (KeyTime::MadeAt(made_at), Some(digest)) => {
-                    let recent = keys.recent.take().unwrap_or_else(|| RecentKeys::above_mark_of(before));
-                    keys.recent = recent.with(digest, made_at, &mut spare.by_time);
-                }
-                _ => keys.recent = None,
+                keys.all.add(digest, &mut spare.all);
             }
-            keys.of(period).into_iter().for_each(|known| known.add_row(key, &mut spare.by_period));
+            keys.recent.take_if(|_| time == KeyTime::Unknown);
         });
     }
 
-    /// Frees what is no longer needed, and fills one filter by one step.
+    pub fn has_steps_due(&self) -> bool {
+        !self.to_fill.is_empty()
+    }
+
+    /// Frees what is no longer needed, and goes on filling filters. `view` must have all that has been written.
     pub fn tick(
         &mut self,
         view: &dyn View,
-        now: Now,
+        (now, has_time): (Now, bool),
         has_expired: impl Fn(Period) -> bool,
-    ) -> Result<(), ReadError> {
+    ) -> std::result::Result<(), ReadError> {
         if now.mono < self.next_step_at {
             return Ok(());
         }
         self.next_step_at = now.mono + STEP_INTERVAL;
+        self.tidy(now, has_expired);
+        for _ in 0..if has_time { MOST_STEPS } else { 1 } {
+            let Some(space) = self.to_fill.pop_front() else { break };
+            // Whoever needs a malformed row reports it.
+            if let Err(Problem::Disk(error)) =
+                self.fill(Reader { view, space: &space, prefix: &SpacePrefix::of(&space) })
+            {
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    fn tidy(&mut self, now: Now, has_expired: impl Fn(Period) -> bool) {
         let due = now.mono.saturating_sub(self.tidied_until).min(TIDYING_TAKES) * self.to_tidy.len() as u64
             / TIDYING_TAKES;
         if due > 0 {
@@ -235,16 +273,45 @@ impl KnownKeys {
             let Some(space) = self.to_tidy.pop_front() else { break };
             let is_needed = self.change(&space, |keys, _| {
                 keys.recent = keys.recent.take().and_then(|recent| recent.without_old(now.wall));
-                keys.periods.retain(|it| !has_expired(it.0));
-                keys.recent.is_some() || !keys.periods.is_empty()
+                keys.all.tidy(&has_expired);
+                keys.recent.is_some() || keys.all.is_in_use()
             });
-            if is_needed == Some(true) { self.to_tidy.push_back(space) } else { self.remove(&space) }
+            if is_needed == Some(true) { self.to_tidy.push_back(space) } else { _ = self.remove(&space) }
         }
-        let Some((space, period)) = self.to_fill.pop_front() else { return Ok(()) };
-        let filled = self.change(&space, |keys, mut spare| {
-            Some(keys.of(period)?.fill(view, (&SpacePrefix::of(&space), period), &mut spare.by_period))
+    }
+
+    fn fill(&mut self, stored: Reader<'_>) -> Result<()> {
+        let space = stored.space;
+        let Some(SpaceKeys { all, .. }) = self.spaces.get(space).filter(|it| it.all.is_step_due()) else {
+            return Ok(());
+        };
+        let begun = if all.is_filling() { Ok(()) } else { self.begin_filling(stored, all.keys()) };
+        let stepped = self.change(space, |keys, mut spare| {
+            keys.all.step(stored, &mut spare.all).map(|()| keys.all.is_step_due())
         });
-        filled.flatten().unwrap_or(Ok(()))
+        self.steps = (self.steps + 1) % STEPS_PER_TURN;
+        match stepped.transpose()? {
+            Some(true) if self.steps > 0 => self.to_fill.push_front(space.clone()),
+            Some(true) => self.to_fill.push_back(space.clone()),
+            _ => {}
+        }
+        begun
+    }
+
+    /// When memory is short, all spaces' filters get less of it, so that none need go without.
+    fn begin_filling(&mut self, stored: Reader<'_>, known_keys: usize) -> Result<()> {
+        let periods = stored.periods()?;
+        let count = filling::count_keys(stored, &periods)?;
+        let fair_bits = self.fair_bits(count.saturating_sub(known_keys));
+        // Less than is fair, or it would be the next to be halved.
+        let bits = (fair_bits * 7 / 8).clamp(FEWEST_BITS_PER_KEY, BEST_BITS_PER_KEY);
+        if let Some(rest) = self.max_bytes_for_all().checked_sub(count * bits / 8 + SPACE_BYTES) {
+            self.halve_until(rest, fair_bits, MOST_HALVED_AT_ONCE.min(self.to_tidy.len()));
+        }
+        self.change(stored.space, |keys, spare| {
+            Filter::fitting(count, bits, spare.all).map(|empty| keys.all.begin(empty, periods, count))
+        });
+        Ok(())
     }
 
     pub fn check_invariants(&self) {
@@ -253,6 +320,11 @@ impl KnownKeys {
             self.bytes,
             self.spaces.values().map(SpaceKeys::bytes).sum::<usize>(),
             "filters are counted"
+        );
+        assert_eq!(
+            self.keys,
+            self.spaces.values().map(|it| it.all.keys()).sum::<usize>(),
+            "keys are counted"
         );
     }
 }

@@ -2,6 +2,7 @@
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tidewell_model::backup::RestoreStep;
 use tidewell_model::request::{Commit, Request};
 use tidewell_model::{ErrorCode, Seq};
 
@@ -16,9 +17,13 @@ fn keyed(key: &str) -> Request {
 
 /// How many of them were taken for new, and how many were read.
 fn use_keys(world: &mut World, keys: &[String]) -> (Seq, u64) {
-    let counts = |world: &mut World| (world.status("a").seq, world.shard.stats().counters.key_reads);
+    use_keys_in(world, "a", keys)
+}
+
+fn use_keys_in(world: &mut World, space: &str, keys: &[String]) -> (Seq, u64) {
+    let counts = |world: &mut World| (world.status(space).seq, world.shard.stats().counters.key_reads);
     let before = counts(world);
-    keys.iter().for_each(|key| drop(world.ok("a", keyed(key))));
+    keys.iter().for_each(|key| drop(world.ok(space, keyed(key))));
     let after = counts(world);
     world.shard.check_invariants(&world.disk);
     (after.0 - before.0, after.1 - before.1)
@@ -74,9 +79,55 @@ fn uuids_from_clocks_that_differ_are_not_read_and_take_no_lasting_memory() {
 fn keys_beyond_the_budget_are_read() {
     let world = &mut World::new(Mode::Warm);
     world.shard.set_cache_bytes(8 << 10);
-    assert!(matches!(use_keys(world, &named("key", 10_000)), (10_000, 8_000..9_500)));
+    assert!(matches!(use_keys(world, &named("key", 10_000)), (10_000, 4_000..8_000)));
     assert!(world.shard.stats().cache_bytes <= 8 << 10);
     assert_eq!(use_keys(world, &named("key", 10_000)).0, 0);
+}
+
+/// Each space gets so many new keys, with time for steps between them. Gives how many were read.
+fn grow(world: &mut World, spaces: &[String], prefix: &str, count: usize) -> u64 {
+    let mut reads = 0;
+    let keys = named(prefix, count);
+    for (keys, space) in keys.chunks(25).flat_map(|keys| spaces.iter().map(move |space| (keys, space))) {
+        let (new, read) = use_keys_in(world, space, keys);
+        assert_eq!(new, keys.len() as Seq);
+        reads += read;
+        world.pass(10);
+    }
+    reads
+}
+
+#[test]
+fn over_many_periods_few_keys_are_read_and_expired_ones_take_no_memory() {
+    let (world, spaces) = (&mut World::new(Mode::Warm), ["a".to_owned()]);
+    world.put("a", "doc", "1");
+    let bytes = world.shard.stats().cache_bytes;
+    for round in 0..24 {
+        let reads = grow(world, &spaces, &format!("round {round}"), 1_000);
+        assert!(reads < 30, "{reads} in round {round}");
+        // Six rounds' keys are stored. Their filter may have just been replaced, or be about to be.
+        assert!(world.shard.stats().cache_bytes < bytes + 5 * 6_000, "in round {round}");
+        assert_eq!(use_keys(world, &named(&format!("round {}", round.max(3) - 3), 1_000)).0, 0);
+        world.jump(RETENTION / 4);
+    }
+    world.pass(2 * RETENTION);
+    assert_eq!(world.shard.stats().cache_bytes, bytes);
+}
+
+#[test]
+fn spaces_share_a_tight_budget_and_none_goes_without_a_filter() {
+    let (world, spaces) = (&mut World::new(Mode::Warm), named("space", 12));
+    world.retention = 100 * RETENTION;
+    world.reopen();
+    // In the end, about a byte for each key.
+    world.shard.set_cache_bytes(64 << 10);
+    spaces.chunks(3).for_each(|some| _ = grow(world, some, "old", 1_750));
+    for space in spaces.chunks(1) {
+        let reads = grow(world, space, "new", 250);
+        assert!(reads < 75, "{reads} in {space:?}");
+        assert_eq!(use_keys_in(world, &space[0], &named("old", 1_750)).0, 0);
+    }
+    assert!(world.shard.stats().cache_bytes <= 64 << 10);
 }
 
 #[test]
@@ -102,9 +153,23 @@ fn restored_keys_are_known() {
     in_every_mode(|new| {
         new.now.mono += 3 * RETENTION;
         steps.iter().for_each(|step| drop(new.ok("a", Request::Restore(7, step.clone()))));
+        assert_eq!(use_keys(new, &keys).0, 0);
         keep_busy(new, "new");
         assert_eq!(use_keys(new, &keys).0, 0);
     });
+    let [begin, _, seal, open] = steps;
+    let writes = rows_of(old).into_iter().map(|row| RestoreStep::Write(vec![row]));
+    let steps = Vec::from_iter([begin].into_iter().chain(writes).chain([seal, open]));
+    for change_at in 0..steps.len() {
+        let new = &mut World::new(Mode::Warm);
+        for (at, step) in steps.iter().enumerate() {
+            if at == change_at {
+                new.change_leader();
+            }
+            new.ok("a", Request::Restore(7, step.clone()));
+        }
+        assert_eq!(use_keys(new, &keys).0, 0, "with a new leader at step {change_at}");
+    }
 }
 
 #[test]
@@ -150,6 +215,33 @@ fn no_mix_of_clocks_leaders_and_budgets_makes_a_used_key_new() {
             used.push(key.clone());
             assert_eq!(use_keys(world, &[key]).0, Seq::from(is_new), "seed {seed}, step {step}");
         }
+    }
+}
+
+#[test]
+fn a_used_key_is_known_at_every_stage_of_its_filter() {
+    for seed in 0..12 {
+        let (world, mut rng) = (&mut World::new(Mode::Warm), ChaCha8Rng::seed_from_u64(seed));
+        let mut used = Vec::new();
+        for step in 0..400 {
+            match rng.random_range(0..100) {
+                0..3 => world.change_leader(),
+                3..5 => world.split_down_to(world.route.range),
+                5..10 => world.shard.set_cache_bytes(rng.random_range(4 << 10..32 << 10)),
+                10..14 => world.jump(rng.random_range(0..RETENTION / 3)),
+                14..20 => world.disk.unreadable_later = Some((world.disk.scans.get() + step % 8, "a\0k")),
+                _ => {}
+            }
+            world.pass(10);
+            world.disk.unreadable_later = None;
+            used.retain(|(at, _)| at + RETENTION > world.now.mono);
+            let new = named(&step.to_string(), rng.random_range(1..20));
+            assert_eq!(use_keys(world, &new).0, new.len() as Seq, "seed {seed}, step {step}");
+            used.extend(new.into_iter().map(|key| (world.now.mono, key)));
+            let old = Vec::from_iter((0..8).map(|_| used[rng.random_range(0..used.len())].1.clone()));
+            assert_eq!(use_keys(world, &old).0, 0, "seed {seed}, step {step}");
+        }
+        assert_eq!(use_keys(world, &Vec::from_iter(used.into_iter().map(|it| it.1))).0, 0, "seed {seed}");
     }
 }
 

@@ -15,7 +15,7 @@ use super::periods::Periods;
 use super::refusals::kept_refusal;
 use crate::format::rows::{FORMER_KEYS, FirstAnswer, KEYS, KeyUse, STAMPED_KEYS};
 use crate::format::{append, period_of_keys};
-use crate::known_keys::{Digest, KeyRow, KeyTime};
+use crate::known_keys::{Digest, KeyTime};
 use crate::part;
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
@@ -235,9 +235,7 @@ impl Edit<'_, part::Keys> {
             1 => self.gathered.key_time,
             _ => KeyTime::Unknown,
         };
-        for (period, key) in rows {
-            self.known_keys.all_mut().add((self.stored.space, self.before), KeyRow { period, key, time });
-        }
+        self.known_keys.all_mut().add((self.stored.space, self.before), rows, time);
         // A mark from the far future would be of no use for longer than its key is kept.
         let furthest = self.setting.now.wall.saturating_add(self.setting.retention);
         let mark = match time {

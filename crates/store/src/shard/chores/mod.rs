@@ -146,6 +146,7 @@ impl Shard {
     pub fn has_deadline_within(&self, now: Now, span: Millis) -> bool {
         self.leases.has_work_to_watch()
             || self.spaces.intake().unread.is_some()
+            || self.spaces.has_filters_to_fill()
             || !self.chores.inquiries.is_empty()
             || self.drain.has_deadline_by(now.mono + span)
             || self.outbound.has_deadline_within(now, span)

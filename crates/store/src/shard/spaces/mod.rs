@@ -56,6 +56,10 @@ impl Spaces {
         self.residents.bytes() + self.known_keys.bytes()
     }
 
+    pub fn has_filters_to_fill(&self) -> bool {
+        self.known_keys.has_steps_due()
+    }
+
     /// Filters of keys may take half, and rows get the rest.
     pub fn set_max_bytes(&mut self, bytes: usize) {
         self.known_keys.set_max_bytes(bytes / 2);
@@ -95,8 +99,11 @@ impl Shard {
 
     pub(super) fn tend_known_keys(&mut self, context: &mut Context<'_>) {
         let (age, retention) = (self.age(context.now), self.config.retention);
-        let result =
-            self.spaces.known_keys.tick(context.txn, context.now, |period| due(period, retention) <= age);
+        let has_time = !context.admission.is_over_its_level();
+        let result = self
+            .spaces
+            .known_keys
+            .tick(context.txn, (context.now, has_time), |period| due(period, retention) <= age);
         context.out.read_errors.extend(result.err());
     }
 }
