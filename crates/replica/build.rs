@@ -1,6 +1,7 @@
 //! Compiles the parts of RocksDB's interface that its C binding lacks.
 
-const SOURCE: &str = "src/disk/rocks/glue.cc";
+const SOURCES: [&str; 3] =
+    ["src/disk/rocks/glue.cc", "src/disk/rocks/doorkeeper.cc", "src/disk/rocks/lookahead.cc"];
 
 fn main() {
     let rocksdb = std::env::var("DEP_ROCKSDB_CARGO_MANIFEST_DIR").expect("librocksdb-sys names its sources");
@@ -9,7 +10,8 @@ fn main() {
         .std("c++20")
         .define("NDEBUG", "1")
         .flag(format!("-isystem{rocksdb}/rocksdb/include"))
-        .file(SOURCE)
+        .flag(format!("-isystem{rocksdb}/rocksdb"))
+        .files(SOURCES)
         .compile("tidewell_glue");
-    println!("cargo:rerun-if-changed={SOURCE}");
+    SOURCES.iter().for_each(|source| println!("cargo:rerun-if-changed={source}"));
 }

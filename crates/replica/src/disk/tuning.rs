@@ -4,7 +4,10 @@ use std::ffi::CStr;
 
 use librocksdb_sys as ffi;
 use rocksdb::DBCompressionType::{Lz4, None as Uncompressed};
-use rocksdb::{AsRawPtr, BlockBasedIndexType, BlockBasedOptions, Cache, ChecksumType, DB, LogLevel, Options};
+use rocksdb::{
+    AsRawPtr, BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, Cache, ChecksumType, DB,
+    LogLevel, Options,
+};
 
 use super::rocks::families;
 
@@ -106,6 +109,8 @@ pub fn database(budget: &Budget, create: bool) -> Options {
     let mut blocks = blocks_of_lower_levels();
     blocks.set_block_cache(&Cache::new_hyper_clock_cache(budget.cache_bytes, 0));
     blocks.set_cache_index_and_filter_blocks(true);
+    // Only new files have a filter and an index in one piece.
+    blocks.set_unpartitioned_pinning_tier(BlockBasedTablePinningTier::All);
     blocks.set_pin_l0_filter_and_index_blocks_in_cache(true);
 
     let mut options = Options::default();

@@ -113,3 +113,28 @@ fn a_scan_leaves_out_the_files_that_lack_its_family() {
         assert_eq!(counts.metric(PerfMetric::BloomSstMissCount), rocks.files().all().count() as u64 - 1);
     }
 }
+
+#[test]
+fn blocks_that_are_read_once_leave_those_in_the_cache_that_are_read_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let folder = Arc::new(DataFolder::lock(dir.path(), "store").unwrap());
+    let rocks = Arc::new(Rocks::open(&folder, true, &Budget::of(0)).unwrap());
+    // A block each, and six times what the cache holds.
+    let (table, keys) = (Table::Data, Vec::from_iter((0..3_000u16).map(|it| key(0, &it.to_be_bytes()))));
+    rocks.write(keys.iter().map(|key| EngineWrite::Put { table, key, value: &[7; 8 << 10] })).unwrap();
+    set_perf_stats(PerfStatsLevel::EnableCount);
+    let blocks_read_for = |keys: &[Vec<u8>]| {
+        let mut counts = PerfContext::default();
+        counts.reset();
+        keys.iter().for_each(|key| assert_eq!(rocks.snapshot().get(table, key).unwrap().unwrap()[9], 7));
+        counts.metric(PerfMetric::BlockReadCount)
+    };
+    // RocksDB has read both ends of the file as it took it.
+    let (often, once) = keys[1..keys.len() - 1].split_at(20);
+    assert_eq!(blocks_read_for(&once[..600]), 600);
+    for key in often.chunks(1) {
+        assert_eq!([(); 3].map(|()| blocks_read_for(key)), [1, 1, 0]);
+    }
+    assert_eq!(blocks_read_for(&once[600..]), once.len() as u64 - 600);
+    assert_eq!(blocks_read_for(often), 0);
+}

@@ -4,6 +4,7 @@ mod bad_files;
 mod borders;
 mod compaction;
 mod cutter;
+mod doorkeeper;
 mod emptied;
 mod file_calls;
 mod file_writer;
@@ -19,6 +20,7 @@ mod ingest;
 mod keys;
 mod last_records;
 mod listener;
+mod lookahead;
 mod manifest;
 mod new_file;
 mod opening;
@@ -107,6 +109,8 @@ impl Rocks {
         folder.remove_temporaries()?;
         cutter::install(&mut options);
         hurry::install(&mut options);
+        doorkeeper::install(&mut options);
+        lookahead::install(&mut options);
         let bad_files = Arc::new(BadFileList::read(folder)?);
         listener::outlast_failed_jobs(&mut options, bad_files.clone());
         let open = || {
@@ -293,8 +297,9 @@ impl RocksSnapshot {
 
 impl View for RocksSnapshot {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
-        let value =
-            self.read(|| self.borrow_owner().db.get_pinned_opt(row_key(table, key), &self.options()))?;
+        let key = row_key(table, key);
+        lookahead::prefetch_filters(&key);
+        let value = self.read(|| self.borrow_owner().db.get_pinned_opt(&key, &self.options()))?;
         Ok(value.map(|value| Bytes::copy_from_slice(&value)))
     }
 
