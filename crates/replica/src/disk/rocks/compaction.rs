@@ -206,7 +206,9 @@ impl Rocks {
 
     fn settle(&self) -> Result<(), String> {
         self.run_all(|planner| {
-            let (jobs, merging_work) = planner.settling();
+            // A move needs no room and reads nothing, so it works where a merge may fail.
+            let (jobs, merging_work) =
+                planner.settling(self.compaction.is_working() && !self.is_short_of_room());
             let outlook = &mut *self.compaction.outlook.lock();
             if let Some(batch_work) = outlook.batch_work.take() {
                 let owed = merging_work + std::mem::take(&mut outlook.freeing_work) as f64;

@@ -83,8 +83,7 @@ pub struct Forecast {
 }
 
 impl Forecast {
-    /// In a hurry, nothing is merged before it must be.
-    pub fn of(shapes: &[Shape], is_hurried: bool) -> Self {
+    pub fn of(shapes: &[Shape], is_hurried: bool, may_merge_early: bool) -> Self {
         let mut counts = Vec::from_iter(shapes.iter().map(|it| it.least_count(is_hurried)));
         let works = Vec::from_iter(shapes.iter().zip(&counts).map(|(it, &count)| it.works(count)));
         let mut totals: Works = std::array::from_fn(|at| works.iter().map(|it| it[at]).sum());
@@ -93,10 +92,9 @@ impl Forecast {
         let harm =
             |totals: &Works| totals.iter().rfold(0.0, |sum, it| DISCOUNT * sum + (of_a_batch + it).powi(2));
 
-        let mut free =
-            Vec::from_iter((0..shapes.len()).filter(|&at| {
-                !is_hurried && counts[at] == 1 && shapes[at].0.len() >= LEAST_RUNS_TO_MERGE_EARLY
-            }));
+        let mut free = Vec::from_iter((0..shapes.len()).filter(|&at| {
+            may_merge_early && counts[at] == 1 && shapes[at].0.len() >= LEAST_RUNS_TO_MERGE_EARLY
+        }));
         free.sort_by_key(|&at| Reverse(shapes[at].work_of(1) as u64));
         for at in free {
             let count = shapes[at].runs_to_merge(false);

@@ -73,14 +73,16 @@ impl Planner<'_> {
     }
 
     /// A step toward an empty landing level, and the work that merges need for each batch from now on.
-    pub fn settling(&self) -> (Vec<Job>, f64) {
+    pub fn settling(&self, may_merge_early: bool) -> (Vec<Job>, f64) {
         let unsettled = self.files.stacks.iter().filter(|stack| stack.files[0].level == LANDING);
         let (spoilt, stacks): (Vec<_>, Vec<_>) =
             unsettled.partition(|it| it.spans_sections() || is_thinned(it));
         let shape =
             |stack: &&Stack| Shape(stack.runs().map(|run| (run[0].level, work_of(run) as f64)).collect());
         let shapes = stacks.iter().map(shape).collect_vec();
-        let Forecast { counts, work_per_batch } = Forecast::of(&shapes, self.is_hurried());
+        let is_hurried = self.is_hurried();
+        let Forecast { counts, work_per_batch } =
+            Forecast::of(&shapes, is_hurried, may_merge_early && !is_hurried);
         let settled = itertools::izip!(stacks, shapes, counts).flat_map(|(stack, shape, count)| {
             let job = self.job(&stack.runs().take(count).collect_vec().concat(), shape.level_for(count));
             match count {

@@ -6,9 +6,11 @@ use std::time::{Duration, Instant};
 use itertools::Itertools;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tidewell_model::storage::{Period, Table};
 
 use super::compaction::lateness;
 use super::files::{File, Files, work_of};
+use super::keys::row_key;
 use super::plan::{Job, LANDING, Planner};
 use crate::disk::pace::Pace;
 use crate::disk::tuning::{BATCH_FILES, HURRIED_FILL, Limits};
@@ -118,7 +120,7 @@ fn play(seed: u64, batches: usize, cost: f64) -> Vec<Batch> {
         }
         while now < next_file_at {
             if jobs.is_empty() {
-                let (settling, merging_work) = store.plan(|it| it.settling());
+                let (settling, merging_work) = store.plan(|it| it.settling(true));
                 if let Some(batch) = played.last().filter(|it| it.work == it.own_work && !settling.is_empty())
                 {
                     pace.expect_merges(merging_work, batch.own_work);
@@ -174,4 +176,32 @@ fn steady_writes_get_steady_compaction_from_the_first_batch_on_whatever_it_costs
             );
         }
     }
+}
+
+#[test]
+fn of_a_period_that_has_ended_only_the_keys_are_merged() {
+    for (period, is_merged) in
+        [(Period::from(20), true), (21.into(), false), (Period::of_change_log(20), false)]
+    {
+        let mut store = Store::new(0);
+        for level in [5, 6] {
+            store.add(level, (0, 9), 1_000);
+            let file = &mut store.files[0];
+            let key = |key| row_key(Table::Period(period), key).to_vec();
+            (file.first, file.last) = (key(b"a"), key(b"z"));
+        }
+        assert!(store.plan(|it| it.ended().is_none()));
+        (0..4 * BATCH_FILES).for_each(|_| store.add(0, (0, 9), 1_000));
+        assert_eq!(store.plan(|it| it.ended().is_some()), is_merged, "{period:?}");
+    }
+}
+
+#[test]
+fn stacks_with_room_only_move_unless_they_may_merge_early() {
+    let mut store = Store::new(0);
+    for (stack, level) in itertools::iproduct!(0..20, [6, 5, 4, LANDING]) {
+        store.add(level, (10 * stack, 10 * stack + 9), 1_000_000);
+    }
+    let merges = |may| store.plan(|it| it.settling(may).0.iter().filter(|job| !job.is_move).count());
+    assert!(merges(false) == 0 && (1..20).contains(&merges(true)));
 }

@@ -527,7 +527,7 @@ fn the_room_for_compactions_covers_each_job_of_a_compressed_rewrite_whatever_the
             }
             !jobs.is_empty()
         };
-        while run(rocks.plan(|it| it.settling().0)) || run(Vec::from_iter(rocks.plan(|it| it.batch()))) {}
+        while run(rocks.plan(|it| it.settling(true).0)) || run(Vec::from_iter(rocks.plan(|it| it.batch()))) {}
         let unmerged =
             |it: &plan::Planner<'_>| Some(it.whole(it.files.stacks.iter().find(|it| !it.is_merged())?));
         while run(rocks.plan(unmerged).unwrap_or_default()) {}
@@ -623,7 +623,7 @@ fn a_tight_disk_has_overwritten_rows_merged_away_and_added_ones_left_alone() {
         let before = rocks.files();
         write_noise(&rocks, (0..500).map(|row| 2 * row + u64::from(!overwrites)));
         let _compactor = Compactor::start(&rocks).unwrap();
-        let is_done = |it: &plan::Planner<'_>| it.files.new.is_empty() && it.settling().0.is_empty();
+        let is_done = |it: &plan::Planner<'_>| it.files.new.is_empty() && it.settling(true).0.is_empty();
         let is_lean = || rocks.plan(|it| it.bloated(if overwrites { 1.0 } else { 0.0 }).is_none());
         wait_until("the batch has settled", || rocks.plan(is_done) && is_lean());
         // Time for needless merges. The right outcome does not depend on it.
