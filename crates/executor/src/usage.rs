@@ -9,7 +9,7 @@ use tidewell_model::request::{Docs, QueryCall, Request};
 use tidewell_model::trail::Needed;
 use tidewell_model::usage::{Counts, HOUR, Hour, Item, REPORT_PATIENCE, Report};
 use tidewell_model::version::SIXTH;
-use tidewell_model::{ApiError, ErrorCode, EventErrorCode, Millis, Name, Seq, UnixMs, mark};
+use tidewell_model::{ApiError, ErrorCode, EventErrorCode, HashMap, Millis, Name, Seq, UnixMs, mark};
 
 use crate::context::{Context, Purpose};
 use crate::ids::NO_SPACE;
@@ -73,11 +73,20 @@ impl Tally {
         self.items.spare_capacity_mut().first().inspect(|&next| Needed::OnceBySpace.note(next));
     }
 
+    /// Adds each item to its program's last, where that may be.
     fn merge_all(&mut self, committed: Seq) {
-        self.items.sort_unstable_by(|one, other| {
-            (&one.program, one.rests_on).cmp(&(&other.program, other.rests_on))
-        });
-        self.items.dedup_by(|item, earlier| merge(item, earlier, committed));
+        let mut lasts =
+            HashMap::with_capacity_and_hasher(self.items.len().min(MERGED_FROM), Default::default());
+        let mut kept = 0;
+        for at in 0..self.items.len() {
+            let (earlier, rest) = self.items.split_at_mut(at);
+            let last = lasts.entry(rest[0].program.clone()).or_insert(kept);
+            if *last == kept || !merge(&rest[0], &mut earlier[*last], committed) {
+                self.items.swap(kept, at);
+                (*last, kept) = (kept, kept + 1);
+            }
+        }
+        self.items.truncate(kept);
     }
 
     pub fn count(&mut self, view: &View, cx: &Context, program: Name, counts: Counts, rests_on: Seq) {

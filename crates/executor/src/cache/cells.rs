@@ -11,12 +11,14 @@ use std::hash::BuildHasher;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use tidewell_model::DocId;
-use tidewell_model::prefetch::prefetch;
+use tidewell_model::prefetch::{prefetch, prefetch_at};
 use tidewell_model::trail::Needed;
 
 use crate::cache::{Cell, CellIx};
 
 const CHUNK: usize = 1024;
+/// The index has a byte for each, which a search reads first.
+const BUCKETS_IN_A_TRAIL: usize = 256;
 const FREE_PLACE_BYTES: usize = size_of::<Option<Box<Cell>>>() + size_of::<CellIx>();
 
 pub type Chunk = Vec<Option<Box<Cell>>>;
@@ -27,8 +29,22 @@ pub struct Cells {
     first: Chunk,
     later: Vec<Chunk>,
     free: Vec<CellIx>,
-    by_id: HashTable<(u32, CellIx)>,
+    by_id: HashTable<Entry>,
     hasher: RandomState,
+}
+
+#[derive(Debug)]
+struct Entry {
+    hash: u32,
+    ix: CellIx,
+    /// The cell's, so that it can be fetched together with its place. It is never read.
+    address: usize,
+}
+
+impl Entry {
+    fn prefetch(&self) {
+        prefetch_at(self.address, size_of::<Cell>());
+    }
 }
 
 /// The table uses both ends of a hash.
@@ -66,41 +82,58 @@ impl Cells {
 
     pub fn find(&self, id: &str) -> Option<CellIx> {
         let hash = self.hash(id);
-        let is_it = |&(other, ix): &(u32, CellIx)| {
-            other == hash
-                && self.get(ix).inspect(|cell| prefetch(*cell)).is_some_and(|cell| cell.id.as_str() == id)
+        let is_it = |entry: &Entry| {
+            entry.hash == hash && {
+                entry.prefetch();
+                self.get(entry.ix).is_some_and(|cell| cell.id.as_str() == id)
+            }
         };
-        self.by_id.find(widened(hash), is_it).map(|&(_, ix)| ix)
+        self.by_id.find(widened(hash), is_it).map(|entry| entry.ix)
     }
 
     /// Starts to fetch the cell that the id probably has, without waiting for it.
     pub fn prefetch(&self, id: &str) {
         let hash = self.hash(id);
-        let found = self.by_id.find(widened(hash), |&(other, _)| other == hash);
-        found.and_then(|&(_, ix)| self.get(ix)).into_iter().for_each(prefetch);
+        if let Some(entry) = self.by_id.find(widened(hash), |entry| entry.hash == hash) {
+            entry.prefetch();
+            self.place_of(entry.ix).into_iter().for_each(prefetch);
+        }
     }
 
     /// Of all that finding the cell reads.
     pub fn leave_trail(&self, ix: CellIx) {
         let Some(place @ Some(cell)) = self.place_of(ix) else { return };
-        let entry = self.by_id.find(widened(cell.hash), |&(_, other)| other == ix);
+        let entry = self.by_id.find(widened(cell.hash), |entry| entry.ix == ix);
         entry.inspect(|&entry| Needed::ByProgram.note_entry(&self.by_id, entry, size_of_val(entry)));
         Needed::ByProgram.note(place);
         Needed::ByProgram.note(&**cell);
+    }
+
+    /// Of where any search of a small space begins, and of the place that the next new cell takes.
+    pub fn leave_trail_of_space(&self) {
+        if self.by_id.num_buckets() <= BUCKETS_IN_A_TRAIL {
+            Needed::BySpace.note_parts(&self.by_id, self.by_id.num_buckets());
+        }
+        if let Some(ix) = self.free.last() {
+            Needed::BySpace.note(ix);
+            self.place_of(*ix).into_iter().for_each(|place| Needed::BySpace.note(place));
+        }
     }
 
     /// For an id that has no cell.
     pub fn add(&mut self, id: &DocId) -> CellIx {
         let ix = self.free.pop().unwrap_or_else(|| self.new_place());
         let hash = self.hash(id);
-        *self.place(ix).expect("a free place exists") = Some(Box::new(Cell::new(id.clone(), hash)));
-        self.by_id.insert_unique(widened(hash), (hash, ix), |&(hash, _)| widened(hash));
+        let cell = Box::new(Cell::new(id.clone(), hash));
+        let address = std::ptr::from_ref(&*cell).addr();
+        *self.place(ix).expect("a free place exists") = Some(cell);
+        self.by_id.insert_unique(widened(hash), Entry { hash, ix, address }, |entry| widened(entry.hash));
         ix
     }
 
     pub fn remove(&mut self, ix: CellIx) {
         let cell = self.place(ix).and_then(Option::take).expect("a cell is removed once");
-        let entry = self.by_id.find_entry(widened(cell.hash), |&(_, other)| other == ix);
+        let entry = self.by_id.find_entry(widened(cell.hash), |entry| entry.ix == ix);
         entry.expect("every cell is in the index").remove();
         self.free.push(ix);
     }
@@ -117,7 +150,7 @@ impl Cells {
         }
         let places = (0..self.places() as u32).rev().map(CellIx);
         self.free = places.filter(|ix| self.get(*ix).is_none()).collect();
-        self.by_id.shrink_to_fit(|&(hash, _)| widened(hash));
+        self.by_id.shrink_to_fit(|entry| widened(entry.hash));
     }
 
     /// Drops the first chunk, and gives the others. Each is quicker to drop than it was to fill.

@@ -35,7 +35,7 @@ use crate::rare::Rare;
 use crate::rare::has_a_blank;
 use crate::size::Size;
 
-const CELL_BYTES: usize = size_of::<Cell>() + 48;
+const CELL_BYTES: usize = size_of::<Cell>() + 56;
 const EDGE_BYTES: usize = 96;
 const SPAN_BYTES: usize = 128;
 /// Empty spans hold no cell whose eviction would remove them, so their number has its own bound.
@@ -135,6 +135,13 @@ impl Cache {
             if node.inputs.spilled() {
                 Needed::ByProgram.note(&*node.inputs);
             }
+        }
+    }
+
+    /// For any event of the space.
+    pub fn leave_trail_of_space(&self) {
+        if Needed::BySpace.is_noted() {
+            self.cells.leave_trail_of_space();
         }
     }
 
@@ -267,7 +274,12 @@ impl Cache {
         if self[ix].visible().is_none() && self.is_complete_at(&self[ix].id) {
             self.fill(ix, None, 0);
         }
-        self[ix].visible()
+        let value = self[ix].visible();
+        if let Some(Some(Ok(text))) = value {
+            // Or it would be fetched only after the count of its copies.
+            text.as_bytes().first().into_iter().for_each(prefetch);
+        }
+        value
     }
 
     pub fn begin_range_load(&mut self, seq: Seq) {

@@ -232,7 +232,8 @@ impl Queue {
             let line = self.lines.get_mut(&program)?;
             if line.skips_owed == 0 || self.rotation.is_empty() {
                 (line.listed, line.follow_ups) = (false, 0);
-                return self.next_of(&program, arrival);
+                let next = if self.held.contains(&program) { None } else { line.next(&program, arrival) };
+                return self.count_out(next);
             }
             mark!("a program with costly runs sits a turn out");
             line.skips_owed -= 1;
@@ -246,25 +247,18 @@ impl Queue {
         self.next_of(program, arrival)
     }
 
-    pub(super) fn next_of(&mut self, program: &Name, Arrival { now, frugal }: Arrival) -> Option<Next> {
-        let line =
-            self.lines.get_mut(program).filter(|line| line.job.is_none() && !self.held.contains(program))?;
-        let head = line.waiting.front_mut()?;
-        let Some(event) = head.event.take() else {
-            let first = head.seq;
-            let ahead = if frugal { FRUGAL_FETCH_AHEAD } else { FETCH_AHEAD };
-            let last = line.waiting[(line.waiting.len() - 1).min(ahead)].seq;
-            let limit = (last - first + 1).min(FETCH_LIMIT) as u32;
-            mark!("an event that was not kept is fetched");
-            return Some(Next::Fetch(Want::Events { program: program.clone(), first, limit }));
-        };
-        let waited = now.saturating_sub(head.arrived.at.max(line.parked_until));
-        line.arrived = head.arrived;
-        line.waiting.pop_front();
-        line.bytes -= event.size();
-        self.event_bytes -= event.size();
-        self.queued -= 1;
-        Some(Next::Run(event, waited))
+    pub(super) fn next_of(&mut self, program: &Name, arrival: Arrival) -> Option<Next> {
+        let next =
+            self.lines.get_mut(program).filter(|_| !self.held.contains(program))?.next(program, arrival);
+        self.count_out(next)
+    }
+
+    fn count_out(&mut self, next: Option<Next>) -> Option<Next> {
+        if let Some(Next::Run(event, _)) = &next {
+            self.event_bytes -= event.size();
+            self.queued -= 1;
+        }
+        next
     }
 
     /// The seqs of the program's newest events, in rising order.
@@ -352,6 +346,23 @@ impl Queue {
 }
 
 impl ProgramLine {
+    fn next(&mut self, program: &Name, Arrival { now, frugal }: Arrival) -> Option<Next> {
+        let head = self.waiting.front_mut().filter(|_| self.job.is_none())?;
+        let Some(event) = head.event.take() else {
+            let first = head.seq;
+            let ahead = if frugal { FRUGAL_FETCH_AHEAD } else { FETCH_AHEAD };
+            let last = self.waiting[(self.waiting.len() - 1).min(ahead)].seq;
+            let limit = (last - first + 1).min(FETCH_LIMIT) as u32;
+            mark!("an event that was not kept is fetched");
+            return Some(Next::Fetch(Want::Events { program: program.clone(), first, limit }));
+        };
+        let waited = now.saturating_sub(head.arrived.at.max(self.parked_until));
+        self.arrived = head.arrived;
+        self.waiting.pop_front();
+        self.bytes -= event.size();
+        Some(Next::Run(event, waited))
+    }
+
     fn moment(&self, at: Millis) -> Moment {
         Moment { at, parked_for: self.parked_for }
     }

@@ -237,6 +237,7 @@ impl Space {
         let kept_bytes =
             if self.view.lease().near.is_none() { cx.config.least_delta_bytes } else { usize::MAX };
         self.journal.commit_runs(&mut self.view, wave, seq, kept_bytes);
+        self.view.cache().leave_trail_of_space();
         self.graph.commit_derived(&mut self.view, &wave.derived, undo, seq);
         self.deriver().wake_builds();
         if !wave.writes.is_empty() {

@@ -7,10 +7,15 @@ const MAX_BYTES: usize = 8 << 10;
 /// Fetches a value's cache lines side by side, where the code that uses it would wait for one after another.
 #[inline]
 pub fn prefetch<T: ?Sized>(value: &T) {
-    let start = std::ptr::from_ref(value).cast::<u8>();
-    let skew = start.addr() % LINE;
-    for offset in (0..skew + size_of_val(value).min(MAX_BYTES)).step_by(LINE) {
-        prefetch_line(start.wrapping_add(offset).wrapping_sub(skew));
+    prefetch_at(std::ptr::from_ref(value).addr(), size_of_val(value));
+}
+
+/// The same for a value that is not at hand. The address need not be valid.
+#[inline]
+pub fn prefetch_at(address: usize, bytes: usize) {
+    let skew = address % LINE;
+    for offset in (0..skew + bytes.min(MAX_BYTES)).step_by(LINE) {
+        prefetch_line(std::ptr::without_provenance((address - skew).wrapping_add(offset)));
     }
 }
 

@@ -48,6 +48,9 @@ pub enum Needed {
 struct Span(u64);
 
 impl Span {
+    /// In the lowest byte, until a second survey has found it too. What only one event has used is not worth a fetch.
+    const UNPROVED: u64 = 0x80;
+
     fn new(address: usize, bytes: usize, surveys: u64) -> Self {
         let lines = (address % LINE + bytes).div_ceil(LINE).min(MOST_LINES);
         Self(((address / LINE) as u64) << 16 | (lines as u64) << 8 | surveys)
@@ -56,6 +59,14 @@ impl Span {
     fn lines(self) -> std::ops::Range<usize> {
         let first = (self.0 >> 16) as usize;
         first..first + usize::from((self.0 >> 8) as u8)
+    }
+
+    fn is_proved(self) -> bool {
+        self.0 & Self::UNPROVED == 0
+    }
+
+    fn surveys(self) -> u64 {
+        self.0 % Self::UNPROVED
     }
 
     fn fetch(self) {
@@ -92,7 +103,8 @@ impl Trail {
     fn fetch(&mut self) {
         prefetch(self);
         let passed = usize::from(std::mem::take(&mut self.passed)).min(PASSING_SPANS);
-        self.spans[..self.len.into()].iter().chain(&self.passing[..passed]).for_each(|span| span.fetch());
+        let proved = self.spans[..self.len.into()].iter().filter(|span| span.is_proved());
+        proved.chain(&self.passing[..passed]).for_each(|span| span.fetch());
         self.fetches_left = match self.fetches_left {
             Self::NEW => 0,
             0 => FETCHES_PER_SURVEY - 1,
@@ -108,7 +120,7 @@ impl Trail {
         for at in 0..self.len.into() {
             let span = self.spans[at];
             self.spans[kept] = Span(span.0 - 1);
-            kept += usize::from(span.0 as u8 > 1);
+            kept += usize::from(span.surveys() > 1);
         }
         (self.len, self.next) = (kept as u8, 0);
     }
@@ -123,9 +135,14 @@ impl Trail {
         };
         self.next = at as u8 + 1;
         if at < len {
-            self.spans[at].0 = self.spans[at].0.max(span.0) & !0xff | span.0 & 0xff;
+            let old = self.spans[at];
+            let is_of_this_survey = old.surveys() == span.surveys();
+            self.spans[at].0 =
+                old.0.max(span.0) & !0xff | if is_of_this_survey { old } else { span }.0 & 0xff;
         } else if at < SPANS {
-            (self.spans[at], self.len) = (span, self.len + 1);
+            // A new trail has nothing else to go by.
+            let doubt = if self.fetches_left == Self::NEW { 0 } else { Span::UNPROVED };
+            (self.spans[at], self.len) = (Span(span.0 | doubt), self.len + 1);
         }
     }
 
@@ -441,6 +458,26 @@ mod tests {
         assert!((0..1_000).filter(|at| is_in_trail(*at)).eq(1_000 - PASSING_SPANS..1_000));
         come_again();
         assert!(!(0..1_000).any(is_in_trail));
+    }
+
+    #[test]
+    fn what_is_new_to_a_trail_is_fetched_only_once_a_later_survey_has_found_it_too() {
+        let span = |line| Span::new(line * LINE, 1, 2);
+        let mut trail = Trail::new(0, 0);
+        let mut survey = |lines: &[usize]| {
+            lines.iter().for_each(|line| trail.add(span(*line)));
+            let proved = trail.spans[..trail.len.into()].iter().filter(|span| span.is_proved());
+            let proved = Vec::from_iter(proved.map(|span| span.lines().start));
+            trail.fetch();
+            while !trail.is_surveyed() {
+                trail.fetch();
+            }
+            proved
+        };
+        assert_eq!(survey(&[1, 2]), [1, 2]);
+        assert_eq!(survey(&[1, 3, 3, 4]), [1, 2]);
+        assert_eq!(survey(&[1, 4, 5]), [1, 4]);
+        assert_eq!(survey(&[3, 4]), [1, 4]);
     }
 
     /// Nothing else would show that a new version of Rust has laid its tables out anew.
