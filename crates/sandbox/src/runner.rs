@@ -184,7 +184,7 @@ impl Runner for SandboxRunner {
         }
         self.meter.begin(began, run.cpu_used, thread_cpu_time);
         let (stage, loaded_before) = (run.mailbox.lock().stage, host.time_loading());
-        let halt = self.shared.ticker.during(&self.flag, || run.advance(host, began + SLICE));
+        let halt = self.shared.ticker.during(&self.flag, began, || run.advance(host, began + SLICE));
         let took = began.elapsed();
         self.time_spent += took;
         self.turns.note_slice(&run.mailbox, began + took);
