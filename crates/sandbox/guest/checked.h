@@ -17,6 +17,8 @@ INLINE void note_bytes_held(void) { most_bytes_held = max_uint32(most_bytes_held
 static JSValue census(JSContext *realm, JSValueConst this, int count, JSValueConst *arguments) {
     int objects = 0;
     struct list_head *link;
+    // Otherwise the bytes are noted only as a block is freed.
+    note_bytes_held();
     // Its assertions check every object's count.
     JS_RunGC(rt);
     list_for_each(link, &rt->gc_obj_list) objects += JS_GC_TYPE(link) == JS_GC_OBJ_TYPE_JS_OBJECT;
