@@ -28,6 +28,8 @@ static JSContext *ctx;
 // Kept from programs, for frames that the engine does not check and for reporting an error.
 #define STACK_RESERVE (64 * 1024)
 #define KEPT_BYTES (16 * 1024)
+// In bytes of bytecode.
+#define SMALL_TOP_LEVEL 2048
 // A run that allocates less than this never looks for cycles: its reset frees them.
 #define UNCOLLECTED_BYTES (2 * 1024 * 1024)
 
@@ -312,6 +314,18 @@ EXPORT(read_module) {
     if (length > 0) module = read_bytecode(length);
 }
 
+// Each run copies the snapshot of a small module, so that is rid of what only its evaluation has needed.
+static void shed_scaffolding(JSModuleDef *evaluated) {
+    JSObject *top_level = JS_VALUE_GET_OBJ(evaluated->func_obj);
+    if (top_level->u.func.function_bytecode->byte_code_len > SMALL_TOP_LEVEL) return;
+    // Its variables stay, as a weak reference would show.
+    for (int i = 0; i < top_level->u.func.function_bytecode->closure_var_count; i++)
+        if (top_level->u.func.var_refs[i]) JS_REF_COUNT(top_level->u.func.var_refs[i])++;
+    JSValue *parts[] = {&evaluated->func_obj, &evaluated->module_ns, &evaluated->promise,
+                        &evaluated->resolving_funcs[0], &evaluated->resolving_funcs[1]};
+    for (size_t i = 0; i < countof(parts); i++) set_value(ctx, parts[i], JS_UNDEFINED);
+}
+
 // Reads the module, and evaluates it.
 EXPORT(load) {
     read_module();
@@ -324,6 +338,8 @@ EXPORT(load) {
     if (state == JS_PROMISE_PENDING) checked(JS_ThrowTypeError(ctx, "the module awaits a promise that never settles"));
     JSValue exports = checked(JS_GetModuleNamespace(ctx, JS_VALUE_GET_PTR(module)));
     for (size_t i = 0; i < countof(sections); i++) sections[i] = call_hook(HookAdopt, 2, (JSValue[]){exports, js_int32(i)});
+    release(evaluation), release(exports);
+    shed_scaffolding(JS_VALUE_GET_PTR(module));
     // Or a module that ends near the threshold would have every run search all of it.
     size_t held = rt->malloc_state.malloc_size;
     JS_SetGCThreshold(rt, held + max_uint32(held / 2, UNCOLLECTED_BYTES));

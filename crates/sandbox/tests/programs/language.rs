@@ -464,3 +464,12 @@ fn a_new_of_a_new_gives_each_its_own_arguments() {
         assert_eq!(Space::new().result(&format!("return {call}")), "7", "{call}");
     }
 }
+
+#[test]
+fn a_loaded_module_keeps_its_variables_and_can_still_be_imported() {
+    let code = compile(
+        "const unused = { n: 7 }, weak = new WeakRef(unused); export const name = 'own';
+        export default { on: { go: async () => [weak.deref().n, (await (0, eval)('import(\"program.js\")')).name] } }",
+    );
+    assert_eq!(Space::new().handle(&code).outcome.unwrap().to_string(), r#"[7,"own"]"#);
+}
