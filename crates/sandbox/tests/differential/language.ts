@@ -45,12 +45,14 @@ export function programOf(cases: string[]): string {
   return `${SETTING} export default { on: { go: (_, p) => ${listOf(cases)} } };`;
 }
 
-/** Each run makes a function of each group. */
-export function makingProgramOf(groups: string[][]): string {
+/** The top level makes a function of each group, or else each run does, and spends long enough in such code to have it compiled. */
+export function makingProgramOf(groups: string[][], inEachRun: boolean): string {
   const lists = groups.map(listOf);
   const texts = JSON.stringify(lists.map((list) => `"use strict"; return ${list}`));
-  // Only what the top level has made can be compiled.
   const made = `${texts}.map((text) => new Function('outcome', 'lo', 'hi', 'p', text))`;
-  const go = "(_, p) => madeFunctions.flatMap((it) => it(outcome, lo, hi, p))";
+  const call = "flatMap((it) => it(outcome, lo, hi, p))";
+  const spin = "new Function('for (let n = 0; n < 60000; n++);')()";
+  if (inEachRun) return `${SETTING} export default { on: { go: (_, p) => (${spin}, ${made}.${call}) } };`;
+  const go = `(_, p) => madeFunctions.${call}`;
   return `${SETTING} const madeFunctions = ${made}; export default { on: { go: ${go} } };`;
 }

@@ -1,4 +1,4 @@
-// `tsx main.ts language|made|patterns|statements|typescript|sorting|worker|packages FIRST_SEED COUNT` prints programs,
+// `tsx main.ts language|made|kept|patterns|statements|typescript|sorting|worker|packages FIRST_SEED COUNT` prints programs,
 // each with payloads and the results that Node.js gives for them, one a line.
 // ../programs/differential.rs runs the same in the sandbox.
 
@@ -45,11 +45,12 @@ if (topic === "language") {
     const source = programOf(expressions(EXPRESSIONS_IN_A_PROGRAM, new Random(seed)));
     await print(source, [{ seed, payload: PAYLOAD }]);
   }
-} else if (topic === "made") {
+} else if (topic === "made" || topic === "kept") {
   for (const seed of seeds) {
     const random = new Random(seed);
     const texts = Array.from({ length: TEXTS_IN_A_PROGRAM }, () => expressions(8, random));
-    await print(makingProgramOf(texts), [{ seed, payload: PAYLOAD }]);
+    const runs = Array.from({ length: topic === "kept" ? 4 : 1 }, () => ({ seed, payload: PAYLOAD }));
+    await print(makingProgramOf(texts, topic === "kept"), runs);
   }
 } else if (topic === "patterns") {
   for (const seed of seeds)

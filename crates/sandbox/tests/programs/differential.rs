@@ -83,6 +83,7 @@ macro_rules! comparisons {
 comparisons! {
     random_expressions_give_what_node_gives: "language", "1,20";
     random_expressions_made_from_text_give_what_node_gives: "made", "1,5";
+    random_expressions_that_each_run_makes_give_what_node_gives: "kept", "1,3";
     random_patterns_give_what_node_gives: "patterns", "1,20";
     random_statements_give_what_node_gives: "statements", "1,20";
     random_namespaces_and_enums_give_what_tsc_gives: "typescript", "1,5";
