@@ -144,6 +144,19 @@ mod tests {
     }
 
     #[test]
+    fn numbers_are_written_and_read_as_postcard_does() {
+        for number in (0..usize::BITS).flat_map(|bits| [(1 << bits) - 1, 1 << bits]).chain([usize::MAX]) {
+            let mut text = Vec::new();
+            put_number(&mut text, number);
+            assert_eq!(Ok(&text), postcard::to_stdvec(&number).as_ref());
+            assert_eq!(take_number(&mut &text[..text.len() - 1]), None);
+            text.push(7);
+            let mut rest = &text[..];
+            assert_eq!((take_number(&mut rest), rest), (Some(number), &[7][..]));
+        }
+    }
+
+    #[test]
     fn parts_that_are_inserted_deleted_or_moved_take_few_bytes() {
         let base = cards(0..4_000);
         let edits = [

@@ -207,3 +207,28 @@ impl<'a> Iterator for PackedRows<'a> {
         Some(PackedRow { table, space, own_key, form, size, bytes })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::command::Rows;
+
+    #[test]
+    fn a_block_that_does_not_give_its_value_spoils_that_row_alone() {
+        let (table, value) = (Table::Data, [7; 300]);
+        let block = lz4_flex::block::compress(&value);
+        let cut = &block[..block.len() - 1];
+        for (size, bytes, is_whole) in
+            [(300_usize, &block[..], true), (299, &block, false), (301, &block, false), (300, cut, false)]
+        {
+            let first = (LZ4 | table_number(table), 0_usize, &b"12345678a\0"[..], &b"x"[..], size, bytes);
+            let second = (PLAIN | table_number(table), 0_usize, &b"y"[..], &b"plain"[..]);
+            let (part, mut damaged) = (postcard::to_stdvec(&(first, second)).unwrap(), Vec::new());
+            let rows = unpack((400, &part), |_, _, _| Ok(None), &mut NewDeltas::new(), &mut damaged);
+            let rows = Vec::from_iter(Rows::of(&rows).unwrap().map(|row| (row.key, row.value.unwrap())));
+            let first = if is_whole { &value[..] } else { SPOILT };
+            assert_eq!(rows, [(&b"12345678a\0x"[..], first), (b"12345678a\0y", b"plain")]);
+            assert_eq!(damaged, Vec::from_iter((!is_whole).then_some(head_of(b"12345678"))));
+        }
+    }
+}

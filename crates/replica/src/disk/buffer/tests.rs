@@ -4,6 +4,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 
 use super::*;
+use crate::command::RowWriter;
 use crate::key::directed;
 
 const TABLE: Table = Table::Data;
@@ -51,6 +52,39 @@ proptest! {
         let found = buffer.rows(scan, as_of).map(|(key, value)| (key.to_vec(), value)).collect_vec();
         prop_assert_eq!(found, directed(expected.into_iter(), reverse).collect_vec());
     }
+
+    /// Stretches are short or long, of one space or of several, and some have an expiry.
+    #[test]
+    fn rows_that_come_in_stretches_leave_what_they_would_one_by_one(
+        stretches in vec((0..4u8, 1..3u8, vec((0..2u8, 0..3u8, prop::option::of(0..900usize), 0..30u8), 0..8)), 0..30),
+        (lanes, pieces_per_batch) in (1..4usize, 1..6usize),
+    ) {
+        let tables = [TABLE, Table::Period(Period([1; 4]))];
+        let mut count = 0;
+        let texts = stretches.into_iter().map(|(first, spaces, rows)| {
+            let mut writer = RowWriter::with_capacity(0);
+            for (space, row, len, dice) in rows {
+                count += 1;
+                let (key, value) = (key_of((first + space % spaces, row)), len.map(|len| vec![count; len]));
+                writer.push(match dice {
+                    0 => Row { table: tables[1], key: &key[..8], value: None },
+                    _ => Row { table: tables[usize::from(dice % 2)], key: &key, value: value.as_deref() },
+                });
+            }
+            writer.finish()
+        });
+        let texts = texts.collect_vec();
+        let [whole, one_by_one] = [lanes, 1].map(|lanes| Buffer::new(lanes, &Pool::default()));
+        for (now, batch) in (1..).zip(texts.chunks(pieces_per_batch)) {
+            let (pieces, times) = (batch.iter().map(Piece::Rows).collect_vec(), Times { now, oldest_read: now - 1 });
+            whole.write(&pieces, times);
+            pieces.iter().flat_map(|it| it.writes()).for_each(|write| one_by_one.write(&[write], times));
+            for (table, space, row) in itertools::iproduct!(tables, 0..5, 0..3) {
+                let key = key_of((space, row));
+                prop_assert_eq!(whole.get(table, &key, now), one_by_one.get(table, &key, now));
+            }
+        }
+    }
 }
 
 #[test]
@@ -69,6 +103,23 @@ fn a_row_that_is_written_over_takes_memory_only_while_a_snapshot_may_read_it() {
         };
         assert!(bytes_after(|now| now - 1) < 4 * len && bytes_after(|_| 0) > 200 * len);
     }
+}
+
+#[test]
+fn a_long_stretch_of_one_lane_is_kept_as_it_is_until_the_lane_has_indexed_it() {
+    let is_kept = |spaces: [u8; 2], len: usize| {
+        let (buffer, mut writer) = (Buffer::new(2, &Pool::default()), RowWriter::with_capacity(0));
+        for space in spaces {
+            writer.push(Row { table: TABLE, key: &key_of((space, 0)), value: Some(&vec![7; len]) });
+        }
+        let rows = writer.finish();
+        buffer.write(&[Piece::Rows(&rows)], Times::default());
+        let is_kept = !rows.is_unique();
+        buffer.catch_up(0);
+        assert!(rows.is_unique());
+        is_kept
+    };
+    assert_eq!([is_kept([0, 2], 900), is_kept([0, 1], 900), is_kept([0, 2], 9)], [true, false, false]);
 }
 
 #[test]
