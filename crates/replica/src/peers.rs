@@ -33,8 +33,6 @@ struct Peer {
     silent: bool,
     condition: Condition,
     sent_since_beat: bool,
-    /// What its envelopes with entries have lately held. A new one gets as much room, and is not copied to grow.
-    usual_bytes: usize,
 }
 
 struct Envelope {
@@ -88,7 +86,6 @@ impl Peers {
                 silent: false,
                 condition: Condition::default(),
                 sent_since_beat: false,
-                usual_bytes: 0,
             });
         }
     }
@@ -197,22 +194,12 @@ impl Peers {
 
     /// The message waits until `due`, or leaves with an earlier one for that node. Their order is kept.
     pub fn send_by(&mut self, due: Millis, to: NodeId, group: ShardId, message: &Message) {
+        if let Some(peer) = self.peers.get_mut(&to) {
+            peer.sent_since_beat = true;
+        }
         let envelope = self.open.entry(to).or_insert_with(|| Envelope::new(self.own, self.peers.get(&to)));
         envelope.due = envelope.due.min(due);
-        let (mut peer, entry_bytes) = (self.peers.get_mut(&to), message.entry_bytes());
-        if envelope.bytes.capacity() - envelope.bytes.len() < entry_bytes {
-            // One that fitted exactly would be copied whole for the next message.
-            let usual = peer.as_mut().map_or(0, |peer| {
-                peer.usual_bytes -= peer.usual_bytes / 8;
-                peer.usual_bytes
-            });
-            envelope.bytes.reserve((2 * entry_bytes).max(usual + usual / 2));
-        }
         wire::encode(group, message, &mut envelope.bytes);
-        if let Some(peer) = peer {
-            peer.sent_since_beat = true;
-            peer.usual_bytes = peer.usual_bytes.max(envelope.bytes.len().min(FULL_ENVELOPE_BYTES));
-        }
         if envelope.bytes.len() >= FULL_ENVELOPE_BYTES {
             self.full.extend(self.open.remove(&to).map(|envelope| (to, envelope.bytes.into())));
         }

@@ -335,11 +335,6 @@ impl Append {
 }
 
 impl Message {
-    pub fn entry_bytes(&self) -> usize {
-        let Self::Raft { message: RaftMessage::Append(append), .. } = self else { return 0 };
-        append.entries.iter().map(|entry| entry.data.len()).sum()
-    }
-
     pub fn starts(&self) -> &[(NodeId, Latest)] {
         match self {
             Self::Answer(answer) => &answer.starts,
@@ -387,6 +382,13 @@ pub fn is_sign_of_life(envelope: &[u8]) -> bool {
 }
 
 pub(crate) fn encode(group: ShardId, message: &Message, envelope: &mut Vec<u8>) {
+    if let Message::Raft { message: RaftMessage::Append(append), .. } = message {
+        // An envelope that fitted exactly would be copied whole for the next message.
+        let bytes: usize = append.entries.iter().map(|entry| entry.data.len()).sum();
+        if envelope.capacity() - envelope.len() < bytes {
+            envelope.reserve(2 * bytes);
+        }
+    }
     append(envelope, &(group, message));
 }
 
