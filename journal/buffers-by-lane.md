@@ -16,7 +16,7 @@ A node of both roles has 274 MiB for buffers by default. One buffer got 115, and
   and then its block is used again. So a long snapshot makes the one buffer of its time fill as all did before.
 - **One pool.** Buffers take chunks of 64 KiB as they grow. One ends at 60% of the pool, where it had 42%, and the next fills the rest meanwhile.
   If write-back needs more time than that, as in a bulk load, buffers shrink back.
-- **A part for each lane.** The Raft thread copies rows into the parts' inboxes, and each lane indexes its own when it gets the next snapshot.
+- **A part for each lane.** The Raft thread copies rows into the parts' inboxes ([no longer](an-entrys-way.md)), and each lane indexes its own when it gets the next snapshot.
   Any reader first indexes what waits in the part that it reads, and so does the writer beyond 1 MiB. So no answer depends on a lane,
   and the engine's interface, the output gate and the simulator did not change.
 - **One file for all parts.** RocksDB still holds a prefix of whole batches, so no crash can fall between two lanes' write-backs, and their number may change at a restart.

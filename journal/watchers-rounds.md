@@ -10,7 +10,7 @@ The floor is one write for each update, about 12 µs an event on loopback.
 
 ## What was built
 
-The first writer makes a round at most every two ticks, and at least every 6 ms, for as long as pushes follow each other closely. The first push after a lull is served at once, and so is every push on a node that does not tick.
+The first writer makes a round only every two ticks, or every 6 ms if that is sooner, for as long as pushes follow each other closely. The first push after a lull is served at once, and so is every push on a node that does not tick.
 A document's text also gets its room at once, where it grew three or four times.
 
 Two clusters of three nodes ran at the same time on the same nine cores, with one seed: `tidewell --scale 0.4 --doc-scale 0.01`, 8,000 events a second and 20,000 watchers, for 14 s. The builds were optimised, without LTO or a profile. It is one run.
