@@ -56,7 +56,7 @@ Half of the distance is around the scheduler and the rules, and a fifth in repli
 | Step | |
 |---|---|
 | Builds guided by a profile | [Built](build-flags.md) |
-| One pass: one table of spaces and programs, one record for an event from post to answer, and one batch for each space and round | **Not built.** The code is [in parts](parts-of-the-rules.md), rules [run in place](rules-in-place.md), and a late lane keeps its visits. But an event still passes the same stages, with 48 look-ups by name where 5 would do. This is the step that bears on the largest term. |
+| One pass: one table of spaces and programs, one record for an event from post to answer, and one batch for each space and round | **Not built.** The code is [in parts](parts-of-the-rules.md), rules [run in place](rules-in-place.md), and a late lane keeps its visits. But an event still passes the same stages, with [about half](the-leaders-share.md) of the 48 look-ups by name, where 5 would do. This is the step that bears on the largest term. |
 | Followers that apply late and in bulk | [Built, and removed](followers-apply.md): no gain |
 | Followers that take the leader's files | **Not built.** That trade-off is settled only on paper. |
 | A key and its outcome in one row; no rows for idle pairs | **[Not built](what-an-event-leaves.md).** A model of each showed too little gain, or a weaker promise. |
