@@ -23,7 +23,7 @@ None but the first was shown to give a wrong answer.
 ## Code from text
 
 Keeping it by space and tenant was weighed. It needs a table of functions for each space, and it kept a second way to address every constant and name. We deleted it.
-Functions that the top level makes from text are in the image, and are compiled like any other.
+Functions that the top level makes from text are in the image, and are compiled like any other. [Later](code-from-text.md) such code was kept for each space.
 
 ## Depth
 
