@@ -34,7 +34,7 @@ Searching the table had been two fifths of a reset, at 64 bytes a turn. A run ma
 | Attempt | Outcome |
 |---|---|
 | Copying each row of marked cards with the C library | Rows are mostly one card long. What the reset saved, its calls of `memmove` cost. |
-| AVX2, but copying each card as it is found | Each card's first load was waited for. About 2.3 µs against 1.6 with two passes, in runs that were not side by side. |
+| AVX2, but copying each card as it is found | Each card's first load was waited for. It had 1.5 samples for each 100 outside the sandbox, against 1.2 with two passes, in separate runs. |
 | Prefetching into the second cache only | In a C loop over 96 lines it saved 4 to 7% on a row, and up to 18% on scattered pairs. Not built. |
 | Ordering the guest's functions by use | The 64 that were sampled lie on 78 pages, and side by side would fill 61. Not built. |
 
