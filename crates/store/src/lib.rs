@@ -20,6 +20,7 @@ mod change_log;
 mod context;
 mod courier;
 mod executors;
+mod filter;
 mod format;
 mod http;
 mod http_answer;

@@ -7,7 +7,7 @@ use tidewell_model::mark;
 use tidewell_model::storage::Period;
 
 use super::filling::Filling;
-use super::filter::{Digest, Filter};
+use crate::filter::{Digest, Filter};
 use crate::format::Reader;
 use crate::problem::Result;
 use crate::rules::Periods;

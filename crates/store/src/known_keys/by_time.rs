@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use tidewell_model::storage::Period;
 use tidewell_model::{Millis, UnixMs, mark};
 
-use super::filter::{Digest, Filter};
+use crate::filter::{Digest, Filter};
 use crate::format::Header;
 
 /// The keys that were made within this while share a filter.

@@ -2,7 +2,7 @@
 
 use tidewell_model::storage::{Period, Scan};
 
-use super::filter::{Digest, Filter};
+use crate::filter::{Digest, Filter};
 use crate::format::rows::KEYS;
 use crate::format::{Reader, Span, number_in, successor};
 use crate::problem::Result;

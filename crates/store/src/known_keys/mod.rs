@@ -7,7 +7,6 @@
 mod all_keys;
 mod by_time;
 mod filling;
-mod filter;
 
 use std::collections::VecDeque;
 
@@ -16,8 +15,8 @@ use tidewell_model::{HashMap, Millis, Name, Now, UnixMs, mark};
 
 use self::all_keys::AllKeys;
 use self::by_time::RecentKeys;
-pub use self::filter::Digest;
-use self::filter::{BEST_BITS_PER_KEY, Filter};
+pub use crate::filter::Digest;
+use crate::filter::{BEST_BITS_PER_KEY, Filter};
 use crate::format::{Header, Reader, SpacePrefix};
 use crate::problem::{Problem, Result};
 use crate::rules::Periods;

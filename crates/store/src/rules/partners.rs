@@ -1,35 +1,41 @@
 //! What a space's leader remembers of the rows that the space has for other spaces: its marks, or its outbox counters.
 //!
-//! The rows of recent partners are kept whole, packed side by side. A space that keeps meeting new ones also gets a list of
-//! all that have a row, at a few bytes each, so that a new partner costs no read either.
+//! The rows of recent partners are kept whole, packed side by side. A space that keeps meeting new ones also gets a filter of
+//! all that have a row, at about a byte each, so that a new partner costs no read either.
 
 use std::marker::PhantomData;
 use std::ops::Range;
 
 use serde::Serialize;
 use tidewell_model::{HashMap, Name, mark};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::edit::Lent;
 use super::{Cache, Edit};
+use crate::filter::{Digest, Filter};
 use crate::format::{Family, Row, Span, append, name_in, whole};
 use crate::problem::Result;
 
 const MOST_ROW_BYTES: usize = 1 << 20;
-const MOST_LISTED: usize = 1 << 18;
-const LISTED_BYTES: usize = 12;
+const MOST_LIST_BYTES: usize = 1 << 20;
+/// A list with so few bits for each partner takes one new one in eleven for known. It is then begun anew, four times as large.
+const FEWEST_BITS: usize = 5;
+const FIRST_LIST_BYTES: usize = 512;
+const PLACE_BYTES: usize = 12;
 /// So no space stops its lane to list thousands.
 const LISTED_PER_STEP: usize = 64;
 /// A step costs about as much as this many reads that find no row, so those pay for it. A new leader's spaces then list
 /// their partners over time, and those that meet few new ones never do.
 const MISSES_PER_STEP: u8 = 16;
 const USUAL_ENTRY_BYTES: usize = 96;
-/// A part of less than this is not given up for lack of memory.
-const SMALL_BYTES: usize = 4 << 10;
+/// Less than this is not given up for lack of memory. A byte of a list spares far more reads than one of a row.
+const FEW_ROW_BYTES: usize = 4 << 10;
+const FEW_LIST_BYTES: usize = 64 << 10;
 
 #[derive(Debug, Default)]
 pub(super) struct Partners<T> {
     /// By a hash of each partner's name, where in `rows` it is. Two names with one hash only cost a read.
-    listed: HashMap<u32, u32>,
+    places: HashMap<u32, u32>,
     /// For each: a byte for the length of its name and one for that of its row, and then those two.
     rows: Vec<u8>,
     row_type: PhantomData<T>,
@@ -38,17 +44,37 @@ pub(super) struct Partners<T> {
     misses: u8,
 }
 
-#[derive(Debug, Default, PartialEq)]
+#[derive(Debug, Default)]
 enum Listing {
     #[default]
     NotBegun,
-    Through(Name),
-    Whole,
+    Begun(Box<List>),
     GivenUp,
+}
+
+/// It has the partners that have been read, and all whose rows have been written since it was begun.
+#[derive(Debug, Default)]
+struct List {
+    filter: Filter,
+    read_through: Option<Name>,
+    is_whole: bool,
+    /// Beyond so many partners it is outgrown.
+    capacity: usize,
+}
+
+impl Listing {
+    fn with_room_for(capacity: usize) -> Self {
+        let begun = |filter| Self::Begun(Box::new(List { filter, capacity, ..List::default() }));
+        Filter::fitting(capacity, FEWEST_BITS, MOST_LIST_BYTES).map_or(Self::GivenUp, begun)
+    }
 }
 
 fn short_hash(partner: &Name) -> u32 {
     partner.space_hash() as u32
+}
+
+fn digest(partner: &Name) -> Digest {
+    xxh3_128(partner.as_bytes()).to_le_bytes()
 }
 
 /// In place of a row that is not in memory.
@@ -70,9 +96,11 @@ fn row_at(rows: &[u8], place: u32, partner: &Name) -> Option<Range<usize>> {
 
 impl<T: Row + Serialize> Partners<T> {
     fn get(&self, partner: &Name) -> Known<T> {
-        match self.listed.get(&short_hash(partner)) {
-            None if self.listing == Listing::Whole => Known::Absent,
-            place => place
+        match (self.places.get(&short_hash(partner)), &self.listing) {
+            (None, Listing::Begun(list)) if list.is_whole && !list.filter.may_hold(&digest(partner)) => {
+                Known::Absent
+            }
+            (place, _) => place
                 .and_then(|&place| whole(&self.rows[row_at(&self.rows, place, partner)?]))
                 .map_or(Known::Nothing, Known::Row),
         }
@@ -84,14 +112,12 @@ impl<T: Row + Serialize> Partners<T> {
 
     /// Must go with each write of a row.
     pub fn set(&mut self, partner: &Name, row: &T) {
-        if self.listed.len() >= MOST_LISTED {
-            self.give_up_list();
-        } else if self.rows.len() >= MOST_ROW_BYTES {
+        if self.rows.len() >= MOST_ROW_BYTES {
             self.give_up_rows();
         }
-        // It is listed even before the listing has begun, since a scan does not see the present edit.
-        let place = self.listed.entry(short_hash(partner)).or_insert(NOT_KEPT);
+        let place = self.places.entry(short_hash(partner)).or_insert(NOT_KEPT);
         let (old, end) = (row_at(&self.rows, *place, partner), self.rows.len());
+        let is_new = old.is_none();
         if self.rows.capacity() < end + USUAL_ENTRY_BYTES {
             self.rows.reserve_exact(end / 4 + USUAL_ENTRY_BYTES);
         }
@@ -110,32 +136,54 @@ impl<T: Row + Serialize> Partners<T> {
                 self.rows.truncate(end);
             }
         }
+        if is_new {
+            self.add_to_list(partner);
+        }
     }
 
     pub fn bytes(&self) -> usize {
-        self.rows.capacity() + self.listed.len() * LISTED_BYTES
+        self.rows.capacity() + self.places.len() * PLACE_BYTES + self.list_bytes()
+    }
+
+    fn list_bytes(&self) -> usize {
+        if let Listing::Begun(list) = &self.listing { size_of::<List>() + list.filter.bytes() } else { 0 }
     }
 
     /// Gives up its rows, or else its list.
     pub fn shed(&mut self) {
-        if self.rows.len() >= SMALL_BYTES {
+        if self.rows.len() >= FEW_ROW_BYTES {
             self.give_up_rows();
-        } else if self.listed.len() * LISTED_BYTES >= SMALL_BYTES {
-            self.give_up_list();
+        } else if self.list_bytes() >= FEW_LIST_BYTES {
+            self.listing = Listing::GivenUp;
         }
     }
 
     fn give_up_rows(&mut self) {
-        self.rows = Vec::new();
-        match self.listing {
-            Listing::GivenUp => self.listed = HashMap::default(),
-            _ => self.listed.values_mut().for_each(|place| *place = NOT_KEPT),
-        }
+        (self.rows, self.places) = Default::default();
     }
 
-    fn give_up_list(&mut self) {
-        self.listing = Listing::GivenUp;
-        self.give_up_rows();
+    /// Says whether the list is a new one.
+    fn renew_list(&mut self) -> bool {
+        self.listing = match &self.listing {
+            Listing::NotBegun => Listing::with_room_for(8 * FIRST_LIST_BYTES / FEWEST_BITS),
+            Listing::Begun(list) if list.filter.keys() > list.capacity => {
+                Listing::with_room_for(4 * list.capacity)
+            }
+            _ => return false,
+        };
+        true
+    }
+
+    fn add_to_list(&mut self, partner: &Name) {
+        let Listing::Begun(list) = &mut self.listing else { return };
+        let digest = digest(partner);
+        if list.filter.may_hold(&digest) {
+            return;
+        }
+        match std::mem::take(&mut list.filter).with(&digest, &mut 0) {
+            Some(filter) => list.filter = filter,
+            None => self.listing = Listing::NotBegun,
+        }
     }
 }
 
@@ -161,10 +209,19 @@ impl<P> Edit<'_, P> {
             return Ok(row);
         }
         known.misses = 0;
+        if known.renew_list() {
+            // A scan does not see the present edit.
+            let own_key =
+                |(table, key)| family.own_key(table, <[u8]>::get(key, self.stored.prefix.bytes().len()..)?);
+            self.writes
+                .puts()
+                .filter_map(own_key)
+                .filter_map(name_in)
+                .for_each(|name| known.add_to_list(&name));
+        }
         let after = match &known.listing {
-            Listing::NotBegun => None,
-            Listing::Through(last) => Some(last),
-            Listing::Whole | Listing::GivenUp => return Ok(None),
+            Listing::Begun(list) if !list.is_whole => list.read_through.as_ref(),
+            _ => return Ok(None),
         };
         let mut names = Vec::new();
         let scanned = self.stored.scan(family, &Span::all().after(after), |key, _| {
@@ -173,11 +230,14 @@ impl<P> Edit<'_, P> {
         });
         // Another partner's bad block must not keep this one out.
         if scanned.is_err() {
-            known.give_up_list();
+            known.listing = Listing::GivenUp;
             return Ok(None);
         }
-        names.iter().for_each(|name| _ = known.listed.entry(short_hash(name)).or_insert(NOT_KEPT));
-        known.listing = names.get(LISTED_PER_STEP - 1).cloned().map_or(Listing::Whole, Listing::Through);
+        names.iter().for_each(|name| known.add_to_list(name));
+        if let Listing::Begun(list) = &mut known.listing {
+            list.read_through = names.get(LISTED_PER_STEP - 1).cloned();
+            list.is_whole = list.read_through.is_none();
+        }
         Ok(None)
     }
 }
@@ -197,7 +257,9 @@ mod tests {
         let mut by_hash = HashMap::default();
         let twins = (0..).find_map(|it| Some([by_hash.insert(short_hash(&name(it)), it)?, it])).unwrap();
         let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
-        let mut partners = Partners::<Vec<u64>> { listing: Listing::Whole, ..Partners::default() };
+        let filter = Filter::fitting(500, 16, MOST_LIST_BYTES).unwrap();
+        let listing = Listing::Begun(Box::new(List { filter, is_whole: true, ..List::default() }));
+        let mut partners = Partners::<Vec<u64>> { listing, ..Partners::default() };
         let (mut stored, mut answers) = (HashMap::default(), [0; 3]);
         for _ in 0..100_000 {
             let number = random.random_range(..500u32);

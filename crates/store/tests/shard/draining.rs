@@ -176,7 +176,8 @@ fn new_partners_cost_no_read_and_no_old_one_is_taken_for_new() {
     for (first, paying) in [(0, 16), (200, 64)] {
         world.change_leader();
         assert!(meet(world, first..first + paying) > 0);
-        assert_eq!(meet(world, first + paying..first + 200), 0);
+        // The list is a filter, which takes a few new ones for known.
+        assert!(meet(world, first + paying..first + 200) <= 4);
     }
     world.change_leader();
     for step in 0..10 {
@@ -186,6 +187,44 @@ fn new_partners_cost_no_read_and_no_old_one_is_taken_for_new() {
     assert_eq!(stored_rows(world, "a"), 1 + 560);
     emit(world, "a", &["s99"]);
     assert_eq!(stored_rows(world, "a"), 1 + 560 + 1);
+}
+
+#[test]
+fn thousands_of_partners_are_listed_in_little_memory_and_none_is_forgotten_as_the_list_grows() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    emit(world, "a", &["first"]);
+    let row = world.outbox("a", "first");
+    world.shard.set_cache_bytes(48 << 10);
+    // How many reads that took, and whether anything was new.
+    let meet = |world: &mut World, partners: std::ops::Range<usize>| {
+        let (seq, reads) = (world.status("a").seq, world.disk.reads.get());
+        partners.for_each(|number| drop(world.deliver(&format!("s{number}"), "a", &row)));
+        (world.disk.reads.get() - reads, world.status("a").seq > seq)
+    };
+    // Each gets a mark, and a counter for its bounce.
+    assert!(matches!(meet(world, 0..3_000), (..1_200, true)));
+    assert!(!meet(world, 0..3_000).1);
+    world.change_leader();
+    for step in 0..60 {
+        assert!(meet(world, 3_000 + step * 16..3_000 + (step + 1) * 16).1);
+        assert!(!meet(world, step * 50..(step + 1) * 50).1);
+    }
+}
+
+#[test]
+fn a_list_that_is_begun_in_an_edit_has_the_partners_that_the_edit_has_met() {
+    use tidewell_model::request::{InjectedFault, Past};
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    let past = Past { age: 0, events: 0, partners: 500, prefix: "t".into() };
+    world.ok("a", Request::InjectFault(InjectedFault::Age(Box::new(past))));
+    // It keeps the lists, and gives up the rows.
+    world.shard.set_cache_bytes(12 << 10);
+    (0..500).for_each(|number| emit(world, "a", &[&format!("t{number}")]));
+    let second_rows =
+        world.keys(Table::Queues, "a", 'o').into_iter().filter(|(_, key)| key.ends_with(&2u64.to_be_bytes()));
+    assert_eq!(second_rows.count(), 500);
 }
 
 #[test]

@@ -1,5 +1,4 @@
-//! A Bloom filter of keys' digests that can grow and shrink. It may take a new key for a known one, but never the other
-//! way round.
+//! A Bloom filter of digests that can grow and shrink. It may take a new key for a known one, but never the other way round.
 
 use smallvec::{SmallVec, smallvec};
 
