@@ -45,13 +45,17 @@ fn blocks_for(bits: usize) -> usize {
     (bits / BLOCK_BITS).next_multiple_of(FIRST_BLOCKS).clamp(FIRST_BLOCKS, MOST_BLOCKS)
 }
 
+pub fn bytes_for(keys: usize, bits_per_key: f64) -> usize {
+    (keys as f64 * bits_per_key / 8.0) as usize
+}
+
 impl Filter {
     /// It takes twice as many keys before it needs a second part. `None` if it would take more than `spare` bytes.
-    pub fn fitting(keys: usize, bits_per_key: usize, spare: usize) -> Option<Self> {
-        let blocks = blocks_for(keys * bits_per_key);
-        (keys * bits_per_key / 8 <= spare && weight(blocks) <= spare).then(|| Self {
+    pub fn fitting(keys: usize, bits_per_key: f64, spare: usize) -> Option<Self> {
+        let blocks = blocks_for(8 * bytes_for(keys, bits_per_key));
+        (bytes_for(keys, bits_per_key) <= spare && weight(blocks) <= spare).then(|| Self {
             parts: smallvec![vec![Block::default(); blocks].into()],
-            capacity: 2 * blocks * BLOCK_BITS / bits_per_key,
+            capacity: ((2 * blocks * BLOCK_BITS) as f64 / bits_per_key) as usize,
             ..Self::default()
         })
     }
@@ -112,7 +116,7 @@ mod tests {
     fn it_holds_every_key_however_it_grows_and_shrinks() {
         let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
         for _ in 0..100 {
-            let mut filter = Filter::fitting(random.random_range(..3_000usize), 16, usize::MAX);
+            let mut filter = Filter::fitting(random.random_range(..3_000usize), 16.0, usize::MAX);
             let mut keys = Vec::new();
             while let Some(mut full) = filter.take().filter(|_| keys.len() < 5_000) {
                 if random.random_ratio(1, 1_000) {
@@ -133,7 +137,7 @@ mod tests {
         let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
         let mut keys = Vec::<Digest>::from_iter((0..10_240).map(|_| random.random()));
         keys.sort();
-        let empty = Filter::fitting(keys.len(), BEST_BITS_PER_KEY, usize::MAX).unwrap();
+        let empty = Filter::fitting(keys.len(), 16.0, usize::MAX).unwrap();
         let mut filter = keys.iter().try_fold(empty, |filter, key| filter.with(key, &mut 0)).unwrap();
         for most in [45, 320, 1_800] {
             let wrong = (0..10_000).filter(|_| filter.may_hold(&random.random())).count();

@@ -7,7 +7,7 @@ use tidewell_model::mark;
 use tidewell_model::storage::Period;
 
 use super::filling::Filling;
-use crate::filter::{Digest, Filter};
+use crate::filter::{Digest, Filter, bytes_for};
 use crate::format::Reader;
 use crate::problem::Result;
 use crate::rules::Periods;
@@ -115,8 +115,8 @@ impl AllKeys {
     }
 
     /// Halves its filters if they have more than so many bits for each key.
-    pub fn halve_above(&mut self, bits_per_key: usize) {
-        let most_bytes = self.keys() * bits_per_key / 8;
+    pub fn halve_above(&mut self, bits_per_key: f64) {
+        let most_bytes = bytes_for(self.keys(), bits_per_key);
         let filters = self.whole.iter_mut().chain(self.filling.iter_mut().map(|it| &mut it.filter));
         for filter in filters.filter(|it| it.bytes() > most_bytes) {
             mark!("a filter of keys is halved");

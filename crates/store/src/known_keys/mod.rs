@@ -16,7 +16,7 @@ use tidewell_model::{HashMap, Millis, Name, Now, UnixMs, mark};
 use self::all_keys::AllKeys;
 use self::by_time::RecentKeys;
 pub use crate::filter::Digest;
-use crate::filter::{BEST_BITS_PER_KEY, Filter};
+use crate::filter::{BEST_BITS_PER_KEY, Filter, bytes_for};
 use crate::format::{Header, Reader, SpacePrefix};
 use crate::problem::{Problem, Result};
 use crate::rules::Periods;
@@ -27,7 +27,7 @@ const MOST_STEPS: usize = 4;
 /// A space takes so many steps in a row, so that few have two filters at once, and none keeps the others waiting.
 const STEPS_PER_TURN: u32 = 32;
 /// A filter with so many bits for each key spares the most reads for its size. Rather than get fewer, some spaces go without.
-const FEWEST_BITS_PER_KEY: usize = 3;
+const FEWEST_BITS_PER_KEY: f64 = 3.0;
 const MOST_HALVED_AT_ONCE: usize = 256;
 /// Each space is tidied about once in this while.
 const TIDYING_TAKES: Millis = 10_000;
@@ -132,16 +132,16 @@ impl KnownKeys {
     }
 
     /// For each key, if so many more are to fit.
-    fn fair_bits(&self, more_keys: usize) -> usize {
-        8 * self.max_bytes_for_all().saturating_sub(self.spaces.len() * SPACE_BYTES)
-            / (self.keys + more_keys).max(1)
+    fn fair_bits(&self, more_keys: usize) -> f64 {
+        let bytes = self.max_bytes_for_all().saturating_sub(self.spaces.len() * SPACE_BYTES);
+        8.0 * bytes as f64 / (self.keys + more_keys).max(1) as f64
     }
 
     /// Goes through up to so many spaces, in turn.
-    fn halve_until(&mut self, bytes: usize, fair_bits: usize, spaces: usize) {
+    fn halve_until(&mut self, bytes: usize, fair_bits: f64, spaces: usize) {
         for _ in 0..spaces {
             let Some(space) = self.to_tidy.pop_front_if(|_| self.bytes > bytes) else { break };
-            self.change(&space, |keys, _| keys.all.halve_above(fair_bits.max(2 * FEWEST_BITS_PER_KEY - 1)));
+            self.change(&space, |keys, _| keys.all.halve_above(fair_bits.max(1.7 * FEWEST_BITS_PER_KEY)));
             self.to_tidy.push_back(space);
         }
     }
@@ -303,8 +303,8 @@ impl KnownKeys {
         let count = filling::count_keys(stored, &periods)?;
         let fair_bits = self.fair_bits(count.saturating_sub(known_keys));
         // Less than is fair, or it would be the next to be halved.
-        let bits = (fair_bits * 7 / 8).clamp(FEWEST_BITS_PER_KEY, BEST_BITS_PER_KEY);
-        if let Some(rest) = self.max_bytes_for_all().checked_sub(count * bits / 8 + SPACE_BYTES) {
+        let bits = (0.9 * fair_bits).clamp(FEWEST_BITS_PER_KEY, BEST_BITS_PER_KEY as f64);
+        if let Some(rest) = self.max_bytes_for_all().checked_sub(bytes_for(count, bits) + SPACE_BYTES) {
             self.halve_until(rest, fair_bits, MOST_HALVED_AT_ONCE.min(self.to_tidy.len()));
         }
         self.change(stored.space, |keys, spare| {

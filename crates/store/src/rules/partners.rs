@@ -19,8 +19,9 @@ use crate::problem::Result;
 const MOST_ROW_BYTES: usize = 1 << 20;
 const MOST_LIST_BYTES: usize = 1 << 20;
 /// A list with so few bits for each partner takes one new one in eleven for known. It is then begun anew, four times as large.
-const FEWEST_BITS: usize = 5;
-const FIRST_LIST_BYTES: usize = 512;
+const FEWEST_BITS: f64 = 5.0;
+/// That is 512 bytes.
+const FIRST_CAPACITY: usize = 819;
 const PLACE_BYTES: usize = 12;
 /// So no space stops its lane to list thousands.
 const LISTED_PER_STEP: usize = 64;
@@ -165,7 +166,7 @@ impl<T: Row + Serialize> Partners<T> {
     /// Says whether the list is a new one.
     fn renew_list(&mut self) -> bool {
         self.listing = match &self.listing {
-            Listing::NotBegun => Listing::with_room_for(8 * FIRST_LIST_BYTES / FEWEST_BITS),
+            Listing::NotBegun => Listing::with_room_for(FIRST_CAPACITY),
             Listing::Begun(list) if list.filter.keys() > list.capacity => {
                 Listing::with_room_for(4 * list.capacity)
             }
@@ -257,7 +258,7 @@ mod tests {
         let mut by_hash = HashMap::default();
         let twins = (0..).find_map(|it| Some([by_hash.insert(short_hash(&name(it)), it)?, it])).unwrap();
         let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
-        let filter = Filter::fitting(500, 16, MOST_LIST_BYTES).unwrap();
+        let filter = Filter::fitting(500, 16.0, MOST_LIST_BYTES).unwrap();
         let listing = Listing::Begun(Box::new(List { filter, is_whole: true, ..List::default() }));
         let mut partners = Partners::<Vec<u64>> { listing, ..Partners::default() };
         let (mut stored, mut answers) = (HashMap::default(), [0; 3]);
