@@ -245,6 +245,7 @@ impl Cache {
             self.set_pending(ix, None);
             return self.remove(ix);
         }
+        self[ix].recent = true;
         self.commit_value(ix, value, version, is_last);
     }
 

@@ -341,3 +341,43 @@ fn known_issue_cold_runs_bring_their_writes_back_beyond_the_budget() {
     let held = held_for_cold_runs(20);
     assert!(held < TOLERATED, "known issue: scouts' runs take {held} bytes");
 }
+
+/// A leader on the executor's lane that finds any document absent, and does nothing else.
+struct QuickLoads;
+
+impl NearLeader for QuickLoads {
+    fn load(&self, _: Standpoint<'_>, _: &DocId) -> Option<Option<Versioned>> {
+        Some(None)
+    }
+
+    fn time_loading(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    fn snapshot(&self, _: Standpoint<'_>) -> Option<Arc<dyn Snapshot>> {
+        None
+    }
+
+    fn judge(&self, _: CallId, _: &Name, _: &Arc<Wave>, _: &mut Vec<Feed>) -> Option<Response> {
+        None
+    }
+}
+
+#[test]
+fn documents_that_were_read_once_make_way_before_those_that_were_read_again() {
+    let mut world = world_with_budget();
+    world.nodes.iter_mut().for_each(|node| node.executor.share_lane_with(Rc::new(QuickLoads)));
+    world.deploy_plain(&["p"]);
+    world.run("p", Vec::new());
+    let mut loads_for = |folder: &str, events: usize| {
+        let before = world.total(|stats| stats.loads);
+        for event in 0..events {
+            world.run("p", (0..10).map(|doc| get(&format!("{folder}/{event}/{doc}"))).collect());
+        }
+        world.total(|stats| stats.loads) - before
+    };
+    assert_eq!([loads_for("again", 30), loads_for("again", 30)], [300, 0]);
+    assert_eq!(loads_for("once", 500), 5_000);
+    assert_eq!(loads_for("again", 30), 0);
+    assert!(loads_for("once", 30) > 0, "the cache has been full");
+}

@@ -169,7 +169,7 @@ impl RunHost<'_> {
         if let Some(written) = self.attempt.writes.get(id) {
             return Ok(written.clone().map(Ok));
         }
-        let ix = self.cache.intern(id);
+        let (ix, misses) = (self.cache.intern(id), *self.quick_misses);
         let value = if id.is_derived() {
             // Even for a value that must wait its turn, since the run pays only for a walk that it makes here.
             let source = self.source(ix);
@@ -190,6 +190,10 @@ impl RunHost<'_> {
             self.document(ix).cloned()
         };
         self.record(Edge::Cell(ix));
+        if *self.quick_misses > misses {
+            // Many are read only once, and this one is quick to load again. So it must earn its second chance.
+            self.cache[ix].recent = false;
+        }
         value.ok_or_else(|| {
             self.lacks.loads.push(Want::Doc(ix));
             Blocked
