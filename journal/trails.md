@@ -1,7 +1,7 @@
 # Trails
 
 The lanes took 137 of a saturated event's 200 µs, and had to lose 40. **They lost about 25 µs when saturated, 4 to 14% below that, and nothing on `projects`.**
-[The account of what is left](event-roofline.md) is an entry of its own.
+[The account of what is left](event-roofline.md) is an entry of its own. Since then, most notes are [taken only now and then](executor-steps.md#each-change).
 
 ## The problem
 
