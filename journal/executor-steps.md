@@ -81,6 +81,9 @@ These are the first build and one with the first five changes, which also had ot
 | `counter --scale 0.1`, 5,000 | 265 | 252 |
 | `projects --scale 0.1`, 500 | 1,002 | 950 |
 
+`cold --scale 0.2` ran with all six changes, in three pairs, of which the last two had `--doc-scale 0.005`. Its burst's p99 was 6, 27 and 25 ms before, and 19, 13 and 14 after.
+Lanes and scouts together took 1.06, 0.92 and 0.91 times their CPU meanwhile. An earlier pair, with 10 against 45 ms, is void: the machine ran out of memory, and a node of the newer build was killed. `packages` was not run.
+
 ## What failed
 
 In a throw-away build, each lane drew a way to fetch its trails every 100 ms. One node took 5,000 events a second. Each cell is of about 300 windows, and good to 1 µs.
