@@ -6,6 +6,8 @@ At 40,000 events a second on twelve idle cores, `d67c1f73` had a p99 of about 42
 **At half that size the episodes are gone, and an event costs about 11 µs less. Disks still get 8.6 to 9.9 KB an event, against an aim of 8.
 These runs did not include the full size, separate machines or 40 million documents.**
 
+The pace below followed past costs, and [was later replaced](even-merges.md).
+
 ## Method
 
 Three nodes with `--memory 512MiB` shared six vCPUs, with `tidewell --scale 0.5` and shared connections. A script read each thread's `schedstat`, and the

@@ -23,7 +23,7 @@
 | 3 | 233 | Missed | | 25,211 | Three for the disk, six of queues, and four handovers |
 
 The host withheld under 3 s of CPU time in each round. We had chosen this rate as a safe one, since 50,000 had held for half a minute, and so repeated [an earlier mistake](fourth-release-figures.md#ten-seconds-flatter).
-Every run had stalls for the disk, which all three nodes share and which no short run meets. We did not trace them, and did not try whether [the slower write-back](bulk-and-leaders.md) has a part in them.
+Every run had stalls that the history puts down to the disk, and which no short run meets. The disk was not the cause: they come with the data in memory too, [when all stacks are first merged](even-merges.md).
 
 ## The final check
 

@@ -30,8 +30,8 @@ Only the last was built.
 
 1. About 16 new files are a **batch**. It is merged with nothing else, compressed, and cut by table, by shard and by stack.
 2. A **stack** is a set of files that overlap only each other, about 64 to 250 MB. Its part of the batch moves down onto it without being rewritten.
-3. A stack has room for five runs. When it is full, the newest two are merged, and further ones while each is not much larger than those so far.
-4. A stack is merged whole if it has a deleted range or many deletions, if the disk cannot spare its outdated rows, or if its period has ended.
+3. A stack has room for five runs. When it is full, or [sooner](even-merges.md), the newest two are merged, and further ones while each is not much larger than those so far.
+4. A stack is merged whole if it has a deleted range or many deletions, if the disk cannot spare its outdated rows, or if it has keys of a period that has ended.
 5. A stack that is too large, as in a state that RocksDB has compacted, is first split in place.
 
 A dropped copy's files are unlinked once no older snapshot lives. That is safe only while its tombstone is still in the first level, since all below is then older. Otherwise rule 4 takes it.
@@ -44,7 +44,7 @@ A dropped copy's files are unlinked once no older snapshot lives. That is safe o
 | **0.5** | 1.1 | 2.1 | 3.5 | 5.2 |
 | 1 | 1.2 | 2.7 | 4.3 | 6.7 |
 
-**Taking turns.** Copies do not take turns. Jobs are small, and run at the mean pace, which is a fifth of a core at the least. Each store draws the size of each batch, and each stack the depth of each merge. That gain was not measured alone.
+**Taking turns.** Copies do not take turns. At first each store drew the size of each batch, and each stack the depth of each merge. That kept nothing apart, since all stacks still filled in the same batch. Merges are now [spread by a forecast](even-merges.md).
 
 **Threads.** One does all while it keeps up. While it is behind, up to half of the cores share a batch, or take stacks side by side.
 
