@@ -8,7 +8,7 @@ entries mention were made by models, and their testers and readers were models t
 |---|---|
 | The aim | [The main job](main-job.md), [a real application](a-real-application.md), [the benchmarks in full](benchmark-rules.md), [the baseline](baseline.md), the figures of [the first](first-release-figures.md), [second](second-release-figures.md), [fourth](fourth-release-figures.md), [fifth](fifth-release-figures.md) and [sixth release](sixth-release-figures.md) |
 | The code's shape | [Cores and drivers](cores-and-drivers.md), [layout](layout.md), [a space](shape-of-a-space.md) and [its parts](executor-parts.md), [a header](shape-of-a-header.md), [the rules in parts](parts-of-the-rules.md), [what we assume of libraries](libraries.md), [running the checks](running-the-checks.md) |
-| The path of an event | [One commit](one-commit.md), [one edit](one-edit.md), [the tick](tick.md), [costs that follow the load](costs-follow-load.md), [rounds](rounds.md), [new keys](new-keys.md), [effects in bulk](effects-in-bulk.md), [packed entries](packed-entries.md), [waiting deltas](waiting-deltas.md), [old rows](old-rows-stay-where-they-lie.md), [buffers by lane](buffers-by-lane.md), [the cost of a run](cost-of-a-run.md), [fewer steps in it](fewer-steps-in-a-run.md), [pages and lanes](pages-and-lanes.md), [the steps together](the-steps-together.md), [three machines](three-machines.md) |
+| The path of an event | [One commit](one-commit.md), [one edit](one-edit.md), [the tick](tick.md), [costs that follow the load](costs-follow-load.md), [rounds](rounds.md), [new keys](new-keys.md), [one filter of keys](one-filter-of-keys.md), [cheaper reads](cheaper-reads.md), [effects in bulk](effects-in-bulk.md), [packed entries](packed-entries.md), [waiting deltas](waiting-deltas.md), [old rows](old-rows-stay-where-they-lie.md), [buffers by lane](buffers-by-lane.md), [the cost of a run](cost-of-a-run.md), [fewer steps in it](fewer-steps-in-a-run.md), [pages and lanes](pages-and-lanes.md), [the steps together](the-steps-together.md), [three machines](three-machines.md) |
 | Clients | [Gateway](gateway.md), [watches](watches.md), [fan-out](fan-out.md), [watchers' rounds](watchers-rounds.md), [change feeds](change-feeds.md), [their pages](feed-pages.md), [the package and `dev`](sdk.md), [console](console.md), [seeing trouble](seeing-trouble.md), [shared connections](shared-connections.md), [keys and conditions](keys-and-conditions.md), [copying a space](copying-a-space.md), [optimistic edits](optimistic-edits.md), [watches over HTTP](watches-over-http.md), [proxies](proxies.md), [plain records and CSV](plain-records-and-csv.md), [the test engine](test-engine.md), [noticing silence](noticing-silence.md), [a post's 404](a-posts-404-is-final.md), [kept refusals](kept-refusals.md), [identity providers](identity-providers.md), [withdrawing their tokens](withdrawals.md), [the Python client](python-client.md), [exact numbers](exact-numbers.md), [one table of exchanges](one-table-of-exchanges.md) |
 | Running programs | [Sandbox](sandbox.md), [a clean state](clean-state.md), [documents in the sandbox](documents-in-the-sandbox.md), [scheduler](scheduler.md), [a miss in mid-run](miss-in-mid-run.md), [a hot document](hot-document.md), [starvation](starvation.md), [costly work](costly-work.md), [indexes](indexes.md), [building them](index-builds.md), [a handler's own writes](own-writes-in-indexes.md), [watched queries](watched-queries.md), [subscriptions](subscriptions.md), [where queries run](where-queries-run.md), [confinement](confinement.md), [fairness among programs](fair-programs.md), [usage](usage.md), [causes](causes.md), [traces](traces.md), [accounts](accounts.md), [a value without room](a-value-without-room.md), [merged changes](merged-changes.md), [errors that quote](errors-that-quote.md), [going back](going-back.md), [releases](releases.md), [layers of settings](layers-of-settings.md) |
 | Programs' JavaScript | [Against Node.js](against-node.md), [enums and namespaces](enums-and-namespaces.md), [spelt numbers](spelt-numbers.md), [`Intl`](intl.md), [packages](packages.md), [computing](computing.md), [compiled programs](compiled-programs.md), [compiled code that knows nothing](compiled-code-that-knows-nothing.md), [code from text](code-from-text.md), [sorting](sorting.md), [a worker's globals](worker-globals.md) |

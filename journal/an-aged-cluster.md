@@ -1,6 +1,7 @@
 # An aged cluster at full size, and a whole day
 
 The target: with 100 million keys and outcomes on each copy, expiry under way and all pairs of spaces used, an event costs at most a tenth more than in a new cluster. **It is missed. On one node an event cost 37 to 62% more.**
+[One filter for each space](one-filter-of-keys.md) and [cheaper reads](cheaper-reads.md) came later, and have newer figures.
 
 ## Method
 

@@ -136,7 +136,7 @@ A shard's leader can mostly tell that a key is new without looking among the sto
 | Key | Needs no look |
 |---|---|
 | A UUIDv7, as the npm package and the command line send | If it was made in the last minute or later, however many keys are stored. After a change of leader, it must also be later than all that the space had by then. |
-| Any other, or a UUIDv7 that misses those conditions | While filters of its space's keys fit in memory, at 2 to 4 bytes a key. A `both` node with 1 GiB holds about 20 million. Spaces that find no room go on with looks. |
+| Any other, or a UUIDv7 that misses those conditions | While [its space's filter](one-filter-of-keys.md) rules it out. A `both` node with 1 GiB has room for about 25 million keys at the best size, and for 100 million with many more looks. Spaces that find no room go on with looks. |
 
-A new leader fills its filters in the background, with at most 25,600 keys a second for each shard and lane. For up to two
+A new leader fills its filters in the background, with at most 51,200 keys a second for each shard on a busy lane. For up to two
 retentions after a restore, a deletion or an upgrade from 0.3, a space's UUIDv7 keys count as any other.

@@ -8,6 +8,7 @@ one hash and one miss of the processor's cache, about 0.3 µs.
 
 **Now 0.3% of keys are read. In runs of half a minute, whose files are few, that saved between nothing and 3.8% of all CPU.
 No cluster was run with a day's keys. A key and its outcome are still two rows, and keys beyond the budget are read one by one.**
+The filters for each period have since become [one for each space](one-filter-of-keys.md).
 
 ## Options
 
