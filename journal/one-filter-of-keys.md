@@ -50,9 +50,10 @@ The host's speed drifts. So "by shares" takes the samples outside reads, filters
 | 1 GiB | Before | 240 | 380 | 58% | 25% | 84% | 569, and 0.7% missed |
 | 1 GiB | The first version | 234 | 277 | 18% | 20% | 40% | 32 |
 | 3 GiB | The last | 173 | 238 | 38% | 39% | 21% | 1.6% missed |
+| 3 GiB | The last, for 200 s after a restart, with 82 million keys left | 173 | 217 | 25% | | 40% in the first minute | 29 |
 
-One node leads all keys, where each of three leads a third. So 3 GiB stands for three default nodes, and 1 GiB leaves only 4 bits a key. No three nodes were run.
-**So the target is missed.** The last row leaves out compaction, which took 20 µs new and 59 aged. It met a load average of over 150, and began with compactions still owed. A split during its ageing had also ended the leadership of half of the spaces, whose filters started empty.
+One node leads all keys, where each of three leads a third. So 3 GiB stands for three default nodes, and 1 GiB leaves only 4 bits a key. No three nodes were run, nor the earlier build with 3 GiB, nor any other workload.
+**So the target is missed.** The rows with 3 GiB leave out compaction, which took 20 µs new, and 59 and 13 aged. In the second, all filters were filled from nothing. The first met a load average of over 150, and began with compactions still owed. A split during its ageing had also ended the leadership of half of the spaces, whose filters started empty.
 The first version rounded those bits down. The last was not run with 1 GiB, and another run with 3 GiB was lost when the machine ran out of memory.
 
 **Thirty minutes at 50,000 a second, at a sixteenth of the size.** One node with 64 MiB and 189 spaces took 1.8 million events, which is a default node's 30 million keys. Both builds ran at once on the same cores, which they filled.
@@ -67,7 +68,7 @@ The first version rounded those bits down. The last was not run with 1 GiB, and 
 ## What stands in the way
 
 - **A new leader starts with nothing.** One node that restarted with 82 million keys spent 8.6% on filling and 6.5% on reads after 80 s at 8,000 a second, with one step in 10 ms. That is no better than before. All its keys are about 30 s of CPU.
-- **All other reads are dearer in a large state.** In the last row, as shares of that unit, marks and counters took 16% against 7, documents 15 against 4, and programs 9 against none. They lie under five runs whose filters outgrow the cache, and ageing had pushed the programs out of the leader's memory.
+- **All other reads are dearer in a large state.** In the first row with 3 GiB, as shares of that unit, marks and counters took 16% against 7, documents 15 against 4, and programs 9 against none. They lie under five runs whose filters outgrow the cache, and ageing had pushed the programs out of the leader's memory.
 - **A day's keys do not fit** in the default memory, even at 3 bits. Most spaces then read each period, as before.
 
 ## Wrong guesses
