@@ -321,8 +321,10 @@ static void shed_scaffolding(JSModuleDef *evaluated) {
     // Its variables stay, as a weak reference would show.
     for (int i = 0; i < top_level->u.func.function_bytecode->closure_var_count; i++)
         if (top_level->u.func.var_refs[i]) JS_REF_COUNT(top_level->u.func.var_refs[i])++;
-    JSValue *parts[] = {&evaluated->func_obj, &evaluated->module_ns, &evaluated->promise,
-                        &evaluated->resolving_funcs[0], &evaluated->resolving_funcs[1]};
+    // So does a namespace that the program holds, since a later import must give the same one.
+    if (JS_REF_COUNT(JS_VALUE_GET_OBJ(evaluated->module_ns)) == 1) set_value(ctx, &evaluated->module_ns, JS_UNDEFINED);
+    JSValue *parts[] = {&evaluated->func_obj, &evaluated->promise, &evaluated->resolving_funcs[0],
+                        &evaluated->resolving_funcs[1]};
     for (size_t i = 0; i < countof(parts); i++) set_value(ctx, parts[i], JS_UNDEFINED);
 }
 

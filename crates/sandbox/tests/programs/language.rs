@@ -473,3 +473,12 @@ fn a_loaded_module_keeps_its_variables_and_can_still_be_imported() {
     );
     assert_eq!(Space::new().handle(&code).outcome.unwrap().to_string(), r#"[7,"own"]"#);
 }
+
+#[test]
+fn a_module_has_one_namespace_while_it_loads_and_in_its_runs() {
+    let code = compile(
+        "const own = () => (0, eval)('import(\"program.js\")'); let early; own().then((it) => { early = it; });
+        export default { on: { go: async () => early === (await own()) } }",
+    );
+    assert_eq!(Space::new().handle(&code).outcome.unwrap().to_string(), "true");
+}
