@@ -128,3 +128,17 @@ A reader who had written none of them compared each with its original. None was 
 | `an_outvoted_clock_is_followed_…` | As strict. It has the same seven errors and exact stamps, and the one that changed is nearer to the right time. |
 | `a_link_that_is_known_to_be_slow_…`, replaced by two | Stricter about speed: the first write, and one after a quiet spell, must take one round trip at three delays. **Weaker about leeway**: a leader that was 600 ms behind had to be refused once its link was fast again, which is the loss in the first row. The successor refuses 950 ms. |
 | `a_request_is_resent_…` | It had become weaker twice: it no longer compared the method, the timeout, the grant or the ticket, and no longer ran at version 5, which a cluster has until it is finalized. It again compares the whole job, but for the attempt's number and its trace, at both versions, and passes. Its neighbours run only at version 6. |
+
+## Changed with the speed work of 0.7.0
+
+A reader who had written none of them compared each with its original.
+
+| Test | Verdict |
+|---|---|
+| `no_run_sees_half_a_release_…` | As strict about promises, but **its seeds changed.** A new message shifted its runs, and none of the 16 reached a mark that 8 of 96 do. It now runs 64, with every check on each, and the mark may come from any. |
+| `new_partners_seldom_cost_a_read_…` | **Weaker about cost, as the mechanism is.** The list became [a filter](cheaper-reads.md#partners-in-a-filter), so up to 4 new partners may cost a read, where none could. No old one may be taken for new, as before. |
+| `compaction_keeps_up_without_bursts`, replaced by `rocks/plan_tests.rs` | **Weaker in one figure:** 1.7 times the need, for 1.5. But it plays the real planner, from the first batch, and allows fewer waiting files. |
+| `compaction_rests_…_until_it_is_urgent` | Its heir demands only that a late compaction rests less. That one which is behind does not rest is in `work_that_is_behind_…`. |
+| `keys_beyond_the_budget_are_read` | It allows fewer reads, within a wider band. Its demands on answers are the same. |
+| `a_compaction_that_meets_a_bad_sector_…`, the sandbox's trap out of bounds, `only_what_is_noted_again_…` | As strict, with other set-ups. |
+| The checked engine's `census`, the ticker's test, the scheduler's excuse for confined followers | Stricter. |

@@ -161,7 +161,7 @@ fn a_space_whose_target_has_long_taken_nothing_is_stuck_and_says_why() {
 }
 
 #[test]
-fn new_partners_cost_no_read_and_no_old_one_is_taken_for_new() {
+fn new_partners_seldom_cost_a_read_and_no_old_one_is_taken_for_new() {
     let world = &mut World::new(Mode::Warm);
     world.install("a");
     emit(world, "a", &["first"]);
