@@ -41,7 +41,7 @@ A stamp may be 900 ms behind and the next one 100 ms ahead. So a delay can seem 
 There are two kinds of evidence.
 
 - **Known at the stamp.** Two clocks differ, neither is outvoted, and all stamp by the slower. The event's `doubt`, which 0.6.0 left empty, now has the difference. It outlasts any restart, and 0.6.0 already dates a timer by it.
-- **Learnt later.** A clock that misses a suspend of under 900 ms passes its witness. Within a second its node's time steps forward, and the others see its clock fall back. Each of them then allows that much for all earlier stamps.
+- **Learnt later.** A clock that misses a suspend of under 900 ms passes its witness. Within a second its node's time steps forward, and the others see its clock fall back. Each of them then allows that much for all earlier stamps, [less the lag that its stamps have recorded](bugs/a-lag-was-allowed-for-twice.md).
 
 A timer that must wait stays where it is, and the scan stops there. Giving it a later date would write its payload again.
 

@@ -292,7 +292,7 @@ impl Comparison {
         self.sightings.retain(|it| now <= it.after + life);
         if self.other_machines > 0 {
             self.judge(reading);
-            self.verdict.steps = self.verdict.steps.at(self.verdict.for_stamping(), now);
+            self.verdict.steps = self.verdict.steps_at(now);
             self.note_outvoted_clocks(reading);
             if now >= self.asks_at || self.may_be_running_ahead() && now >= self.asked_at + TICK {
                 self.ask(Moment { line: reading.line, ms: now });

@@ -95,6 +95,16 @@ impl Verdict {
         self.for_witnessing().min(self.likeliest - self.lead as Origin + Doubt::JITTER as Origin / 2)
     }
 
+    /// See [`Now::lag`].
+    fn lag(self) -> Millis {
+        let lag = Millis::try_from(self.likeliest + self.trail as Origin - self.for_stamping());
+        lag.ok().filter(|&lag| lag > Doubt::JITTER).unwrap_or(0)
+    }
+
+    pub(super) fn steps_at(self, mono: Millis) -> Steps {
+        self.steps.at(self.for_stamping(), self.lag(), self.is_sure(), mono)
+    }
+
     /// Once time may have passed that the monotonic clock did not count, only the early bound holds.
     pub(super) fn outdated(self, heard: Bounds) -> Self {
         let proven = if self.proven == Proven::Neither { Proven::Neither } else { Proven::Earliest };
@@ -148,11 +158,8 @@ impl Reading {
                 .map_or((0, 0), |it| (excess(origin - it.earliest), excess(it.latest - origin))),
             set_back: verdict.setback.at(origin, mono),
             returned_at: verdict.setback.returned_at,
-            lag: Millis::try_from(verdict.likeliest + verdict.trail as Origin - origin)
-                .ok()
-                .filter(|&lag| lag > Doubt::JITTER)
-                .unwrap_or(0),
-            shortfall: verdict.steps.at(origin, mono).shortfall,
+            lag: verdict.lag(),
+            shortfall: verdict.steps_at(mono).shortfall,
         }
     }
 

@@ -562,6 +562,49 @@ fn a_stamp_by_the_slower_of_two_clocks_says_how_early_it_may_be() {
     assert!(fleet.nows().all(|now| now.lag == 0));
 }
 
+/// One clock is slow. While the third machine is down, the others stamp by it. Returns what they then allow for a stamp
+/// from just before.
+fn shortfalls_after_a_slow_spell(restarted: Range<usize>) -> Vec<u64> {
+    let mut fleet = Fleet::new(3, 0);
+    fleet.machines[0].error = -300;
+    fleet.start(0..3);
+    fleet.pass(10_000);
+    assert!(fleet.nows().all(|now| now.wall.abs_diff(fleet.time) <= STEP), "it is outvoted");
+    let stamp = fleet.time;
+    fleet.kill(2..3);
+    fleet.pass(10_000);
+    fleet.kill(restarted.clone());
+    fleet.start(restarted);
+    fleet.pass(10_000);
+    assert!(fleet.nows().all(|now| now.wall + 200 < fleet.time && now.wall + now.lag == fleet.time));
+    fleet.start(2..3);
+    fleet.pass(5_000);
+    assert!(fleet.nows().all(|now| now.wall.abs_diff(fleet.time) <= STEP));
+    fleet.nows().take(2).map(|now| if stamp <= now.shortfall.until { now.shortfall.by } else { 0 }).collect()
+}
+
+/// Else a late cancel would count, for every timer that was set before.
+#[test]
+fn a_step_that_only_makes_up_a_recorded_lag_puts_no_earlier_stamp_in_doubt() {
+    assert_eq!(shortfalls_after_a_slow_spell(0..0), [0, 0]);
+}
+
+#[test]
+fn a_node_that_started_beside_a_slow_clock_allows_for_stamps_without_a_lag() {
+    assert!(shortfalls_after_a_slow_spell(1..2)[1] > 200);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a right stamp is in doubt")]
+fn known_issue_a_clock_that_falls_back_lets_late_cancels_of_older_timers_count() {
+    let mut fleet = Fleet::running(3, 0);
+    let stamp = fleet.now(0).unwrap().stamp().unwrap();
+    fleet.pass(10_000);
+    fleet.machines[0].error = -300;
+    fleet.pass(3_000);
+    assert!(fleet.nows().all(|now| now.shortfall.until < stamp), "known issue: a right stamp is in doubt");
+}
+
 #[test]
 fn all_learn_that_stamps_were_early_after_one_clock_has_missed_a_short_suspend() {
     for span in [100, 500, 900] {
