@@ -41,13 +41,13 @@ A stamp may be 900 ms behind and the next one 100 ms ahead. So a delay can seem 
 There are two kinds of evidence.
 
 - **Known at the stamp.** Two clocks differ, neither is outvoted, and all stamp by the slower. The event's `doubt`, which 0.6.0 left empty, now has the difference. It outlasts any restart, and 0.6.0 already dates a timer by it.
-- **Learnt later.** A clock that misses a suspend of under 900 ms passes its witness. Within a second its node's time steps forward, and the others see its clock fall back. Each of them then allows that much for all earlier stamps, [less the lag that its stamps have recorded](bugs/a-lag-was-allowed-for-twice.md).
+- **Learnt later.** A clock that misses a suspend of under 900 ms passes its witness. Within a second its node's time steps forward, and the others see its clock fall back. Each of them then allows that much for [the stamps since its last readings](bugs/a-fallen-clock-lets-late-cancels-count.md), [less the lag that its stamps have recorded](bugs/a-lag-was-allowed-for-twice.md).
 
 A timer that must wait stays where it is, and the scan stops there. Giving it a later date would write its payload again.
 
 **What no rule can serve.** A machine misses a short suspend, stamps an event, and dies before any other has read its clock. Or all that saw it restart. Every row and reading is then that of a right clock and a cancel that is late.
 
-**Cost.** After a clock has been slow, a cancel of an earlier timer can be late by that much, and still count.
+**Cost.** After a clock has been slow, a cancel of a timer from around that time can be late by that much, and still count.
 
 ## One wrong clock beside a dead machine
 

@@ -41,14 +41,41 @@ pub struct Now {
     pub rivals: (Millis, Millis),
     /// How far a clock that may be the right one is ahead of `wall`, if that is beyond [`Doubt::JITTER`].
     pub lag: Millis,
-    pub shortfall: Shortfall,
+    pub shortfalls: Shortfalls,
 }
 
-/// What has been learnt of stamps since they were made: those up to `until` may be early `by` so much.
+/// What has been learnt of stamps since they were made: those `from` one time `until` another may be early `by` so much.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Shortfall {
+    pub from: UnixMs,
     pub until: UnixMs,
     pub by: Millis,
+    /// Only another machine's clock has suggested it, so it says nothing of this node's own stamps.
+    pub is_foreign: bool,
+}
+
+/// The last few, from the oldest on. The first also stands for all before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Shortfalls([Shortfall; 4]);
+
+impl Shortfalls {
+    pub fn and(self, new: Shortfall) -> Self {
+        let [first, second, third, fourth] = self.0;
+        let overlap = first.from <= second.until && second.from <= first.until;
+        let both = Shortfall {
+            from: first.from.min(second.from),
+            until: first.until.max(second.until),
+            by: if overlap { first.by + second.by } else { first.by.max(second.by) },
+            is_foreign: first.is_foreign && second.is_foreign,
+        };
+        Self([if first.by == 0 { second } else { both }, third, fourth, new])
+    }
+
+    /// How early that stamp may be. `is_own` if this node has surely made it.
+    pub fn of(&self, stamp: UnixMs, is_own: bool) -> Millis {
+        let covers = |it: &&Shortfall| (it.from..=it.until).contains(&stamp) && !(is_own && it.is_foreign);
+        self.0.iter().filter(covers).map(|it| it.by).sum::<Millis>().min(Doubt::TOLERANCE)
+    }
 }
 
 impl Now {

@@ -64,6 +64,8 @@ use crate::{Arrival, Config, Context, Counters, Output, Stats};
 pub struct Shard {
     config: Config,
     leadership: Leadership,
+    /// By the wall clock, and by the monotonic one.
+    opened_at: (tidewell_model::UnixMs, tidewell_model::Millis),
     range: HashRange,
     version: Version,
     settings: Arc<Settings>,
@@ -111,6 +113,7 @@ impl Shard {
         let mut shard = Self {
             config,
             leadership,
+            opened_at: (now.wall, now.mono),
             range,
             version,
             settings: saved_settings(view, range.first)?,

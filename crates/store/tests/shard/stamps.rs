@@ -174,6 +174,34 @@ fn a_cancel_goes_by_two_stamps_whatever_is_doubted_or_learnt_later() {
     }
 }
 
+/// Another machine's clock has just been seen to fall back.
+fn fall(world: &World, by: Millis) -> Shortfall {
+    Shortfall { from: 0, until: world.now.wall, by, is_foreign: true }
+}
+
+#[test]
+fn a_late_cancel_loses_beside_a_fallen_clock_that_cannot_have_stamped_its_timer() {
+    for (is_foreign, has_new_leader, counts) in
+        [(true, false, false), (true, true, true), (false, false, true)]
+    {
+        in_every_mode(|world| {
+            world.install("a");
+            world.pass(100);
+            world.emit("a", vec![send_later("1", 2_000, Some("k"))]);
+            world.pass(100);
+            world.now.shortfalls = world.now.shortfalls.and(Shortfall { is_foreign, ..fall(world, 900) });
+            if has_new_leader {
+                world.change_leader();
+            }
+            world.pass(2_000);
+            world.emit("a", vec![cancel()]);
+            world.pass(2_000);
+            let counts = counts || world.mode == Mode::Reopened;
+            assert_eq!(sent(world).is_empty(), counts, "{is_foreign}, {has_new_leader}");
+        });
+    }
+}
+
 /// The timer's event is stamped by a clock that is `behind`, and the cancel by a right one, after `gap` of real time.
 fn is_cancelled_after(world: &mut World, gap: Millis, behind: Millis, is_known_at_once: bool) -> bool {
     world.install("a");
@@ -183,7 +211,7 @@ fn is_cancelled_after(world: &mut World, gap: Millis, behind: Millis, is_known_a
     world.pass(100);
     (world.now.wall, world.now.lag) = (world.now.wall + behind, 0);
     if !is_known_at_once {
-        world.now.shortfall = Shortfall { until: world.now.wall, by: behind };
+        world.now.shortfalls = world.now.shortfalls.and(fall(world, behind));
     }
     restart(world);
     world.pass(accepted_at + gap - world.now.mono);

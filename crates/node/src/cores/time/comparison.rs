@@ -227,16 +227,16 @@ impl Comparison {
         else {
             return;
         };
-        if let Some(&Sighting { clock, .. }) = sightings.iter().find(|it| it.store == from)
-            && let Some(last) = store.clock.replace(clock)
+        if let Some(&sighting @ Sighting { clock, .. }) = sightings.iter().find(|it| it.store == from)
+            && let Some(last) = store.clock.replace(sighting)
         {
-            if !last.may_agree_with(clock) {
+            if !last.clock.may_agree_with(clock) {
                 return self.start_over(mono, clock.nearest_to(own));
             }
-            // One that was ahead has only been set right.
-            let fall = last.earliest.min(self.verdict.likeliest) - clock.latest;
-            self.verdict.steps = self.verdict.steps.after(fall, mono);
+            self.verdict.steps.on_readings((last, sighting), store.trail, self.verdict.likeliest, mono);
         }
+        let ours = answer.asked.ms.saturating_add_signed(self.verdict.likeliest);
+        store.trail = answer.agreed.map_or(0, |theirs| ours.saturating_sub(theirs));
         for sighting in sightings.into_iter().filter(|it| it.after >= self.since) {
             if let Some(store) = self.neighbours.stores.get(&sighting.store)
                 && self.sightings.add(&store.machine, sighting)
@@ -293,6 +293,8 @@ impl Comparison {
         if self.other_machines > 0 {
             self.judge(reading);
             self.verdict.steps = self.verdict.steps_at(now);
+            let (clocks, wrong) = (self.with_own(reading), (self.machines() - 1) / 2);
+            self.verdict.steps.check(&clocks, wrong);
             self.note_outvoted_clocks(reading);
             if now >= self.asks_at || self.may_be_running_ahead() && now >= self.asked_at + TICK {
                 self.ask(Moment { line: reading.line, ms: now });

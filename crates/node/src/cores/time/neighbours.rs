@@ -22,7 +22,9 @@ const EXCHANGES_KEPT: usize = 32;
 pub(super) struct Store {
     pub machine: Text,
     /// What its clock showed last. It serves only to notice a jump.
-    pub clock: Option<Bounds>,
+    pub clock: Option<Sighting>,
+    /// How far the time that its node went by was surely behind this one's then.
+    pub trail: Millis,
     pub asked_at: Option<Millis>,
     unanswered_since: Option<Millis>,
     /// It has had a link with this node for reasons of its own.
@@ -40,6 +42,7 @@ impl Store {
         Self {
             machine,
             clock,
+            trail: 0,
             asked_at,
             unanswered_since,
             has_called,

@@ -1,41 +1,97 @@
 //! Signs that earlier stamps were too early, by so little that their witnesses let them pass: the node's own time steps
 //! forward, or another machine's clock falls back. Either follows a short suspend that a clock has missed.
+//! Each casts doubt only on the stamps since the last readings that ruled it out.
 //! A step is no such sign as far as it only makes up a lag that the stamps have recorded themselves.
 
-use tidewell_model::time::{Origin, Shortfall};
-use tidewell_model::{Doubt, Millis};
+use tidewell_model::cluster::Sighting;
+use tidewell_model::time::{Origin, Shortfall, Shortfalls};
+use tidewell_model::{Doubt, Millis, UnixMs};
+
+const JITTER: Origin = Doubt::JITTER as Origin;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Steps {
-    pub shortfall: Shortfall,
+    pub shortfalls: Shortfalls,
     /// The earliest origin that a stamp has had since the last step, with the lag that it recorded.
     lowest: Origin,
     /// Until then, a slow clock may have made stamps without a lag, and this node has not seen it fall back.
     has_seen_agreement: bool,
+    /// What stamps go by, and when that last moved.
+    origin: Origin,
+    moved_at: Millis,
+    /// The origin that other clocks have last borne out.
+    checked: Origin,
+    /// No stamp since those readings is earlier.
+    unchecked_from: UnixMs,
+}
+
+/// A larger error does not pass a witness.
+fn small(error: i64) -> Option<Millis> {
+    Millis::try_from(error).ok().filter(|it| (Doubt::JITTER + 1..=Doubt::TOLERANCE).contains(it))
 }
 
 impl Steps {
     pub fn new(origin: Origin) -> Self {
-        Self { shortfall: Shortfall::default(), lowest: origin, has_seen_agreement: false }
+        Self {
+            shortfalls: Shortfalls::default(),
+            lowest: origin,
+            has_seen_agreement: false,
+            origin,
+            moved_at: 0,
+            checked: Origin::MIN,
+            unchecked_from: 0,
+        }
     }
 
     /// Once stamps go by that origin, and have that lag.
-    pub fn at(self, origin: Origin, lag: Millis, is_sure: bool, mono: Millis) -> Self {
-        let has_seen_agreement = self.has_seen_agreement || is_sure && lag == 0;
-        let recorded = if has_seen_agreement { lag.min(Doubt::SLACK) } else { 0 };
-        let step = origin - self.lowest;
-        let lowest = if step > Doubt::JITTER as Origin {
-            origin
-        } else {
-            self.lowest.min(origin + recorded as Origin)
-        };
-        Self { lowest, has_seen_agreement, ..self }.after(step, mono)
+    pub fn at(mut self, origin: Origin, lag: Millis, is_sure: bool, mono: Millis) -> Self {
+        self.has_seen_agreement |= is_sure && lag == 0;
+        let recorded = if self.has_seen_agreement { lag.min(Doubt::SLACK) } else { 0 };
+        let (step, until) = (origin - self.lowest, mono.saturating_add_signed(origin));
+        self.lowest = if step > JITTER { origin } else { self.lowest.min(origin + recorded as Origin) };
+        self.moved_at = if origin.abs_diff(self.origin) > Doubt::JITTER { mono } else { self.moved_at };
+        (self.origin, self.unchecked_from) = (origin, self.unchecked_from.min(until));
+        if let Some(by) = small(step) {
+            let from = self.unchecked_from;
+            self.shortfalls = self.shortfalls.and(Shortfall { from, until, by, is_foreign: false });
+        }
+        self
     }
 
-    pub fn after(self, step: i64, mono: Millis) -> Self {
-        let is_small = |step: &Millis| (Doubt::JITTER + 1..=Doubt::TOLERANCE).contains(step);
-        let Some(step) = Millis::try_from(step).ok().filter(is_small) else { return self };
-        let (until, by) = (mono.saturating_add_signed(self.lowest), self.shortfall.by + step);
-        Self { shortfall: Shortfall { until, by: by.min(Doubt::TOLERANCE) }, ..self }
+    /// If over `wrong` clocks were not ahead of the node's time, a right one was not, and no stamp was early until then.
+    pub fn check(&mut self, clocks: &[Sighting], wrong: usize) {
+        let origin = self.origin;
+        // Most clocks may have gone back a little, and may return.
+        if origin + JITTER < self.checked
+            || clocks.iter().any(|it| small(it.clock.earliest - origin).is_some())
+        {
+            return;
+        }
+        let bears_out = |it: &&Sighting| it.after >= self.moved_at && it.clock.latest <= origin + JITTER;
+        let mut moments = Vec::from_iter(clocks.iter().filter(bears_out).map(|it| it.after));
+        moments.sort_unstable();
+        if let Some(after) = moments.iter().rev().nth(wrong) {
+            self.checked = origin;
+            self.unchecked_from = self.unchecked_from.max(after.saturating_add_signed(origin - JITTER));
+        }
+    }
+
+    /// Two in a row of another machine's clock. At the first, its node's time was behind by `trail` already.
+    pub fn on_readings(
+        &mut self,
+        (last, new): (Sighting, Sighting),
+        trail: Millis,
+        time: Origin,
+        mono: Millis,
+    ) {
+        // One that was ahead has only been set right.
+        let Some(fall) = small(last.clock.earliest.min(time) - new.clock.latest) else { return };
+        let slowest = new.clock.earliest.min(self.origin).max(time - Doubt::TOLERANCE as Origin);
+        self.shortfalls = self.shortfalls.and(Shortfall {
+            from: last.after.saturating_add_signed(slowest),
+            until: mono.saturating_add_signed(self.lowest),
+            by: fall + small(trail as i64).unwrap_or(0),
+            is_foreign: true,
+        });
     }
 }

@@ -159,7 +159,7 @@ impl Reading {
             set_back: verdict.setback.at(origin, mono),
             returned_at: verdict.setback.returned_at,
             lag: verdict.lag(),
-            shortfall: verdict.steps_at(mono).shortfall,
+            shortfalls: verdict.steps_at(mono).shortfalls,
         }
     }
 

@@ -36,6 +36,8 @@ pub struct Setting<'a> {
     /// No row may be written in a later format.
     pub version: tidewell_model::version::Version,
     pub leadership: Leadership,
+    /// No former leader has made a later stamp that was too early.
+    pub led_since: tidewell_model::UnixMs,
     pub era: Era,
     /// When the cluster was restored from a backup, or 0.
     pub restored_at: tidewell_model::UnixMs,

@@ -8,7 +8,6 @@
 //! never guessed. Its timer is listed as a failure when it falls due.
 
 use tidewell_model::event::Event;
-use tidewell_model::time::Shortfall;
 use tidewell_model::{Doubt, Millis, Now, Proven, Text, UnixMs};
 
 use crate::format::rows::{Deadline, NamedTimer, Stamp, TIMER_KEYS, Timer, TimerKey, timer_name};
@@ -61,9 +60,8 @@ impl Stamp {
 impl Edit<'_, part::Timers> {
     /// By how much a delay that began at that stamp may seem longer than it was.
     fn gain_since(&self, start: Stamp) -> Millis {
-        let Shortfall { until, by } = self.setting.now.shortfall;
         let lag = if start.doubt.is_wide() { 0 } else { start.doubt.later };
-        lag + if start.at <= until { by } else { 0 }
+        lag + self.setting.now.shortfalls.of(start.at, start.at > self.setting.led_since)
     }
 
     /// For a timer whose date has come: until when a cancel may still be in time, if that is after `now`.

@@ -5,7 +5,7 @@ mod random;
 use std::ops::Range;
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use tidewell_model::time::Shortfall;
+use tidewell_model::time::Shortfalls;
 use tidewell_model::{Doubt, Proven};
 
 use self::fleet::{Fleet, HOUR, STEP};
@@ -553,7 +553,7 @@ fn a_stamp_by_the_slower_of_two_clocks_says_how_early_it_may_be() {
     let mut fleet = Fleet::running(3, 0);
     fleet.kill(2..3);
     fleet.pass(10_000);
-    assert!(fleet.nows().all(|now| now.lag == 0 && now.shortfall.by == 0));
+    assert!(fleet.nows().all(|now| now.lag == 0 && now.shortfalls == Shortfalls::default()));
     fleet.machines[0].error = -380;
     fleet.pass(10_000);
     assert!(fleet.nows().all(|now| now.wall + 300 < fleet.time && now.wall + now.lag == fleet.time));
@@ -580,7 +580,7 @@ fn shortfalls_after_a_slow_spell(restarted: Range<usize>) -> Vec<u64> {
     fleet.start(2..3);
     fleet.pass(5_000);
     assert!(fleet.nows().all(|now| now.wall.abs_diff(fleet.time) <= STEP));
-    fleet.nows().take(2).map(|now| if stamp <= now.shortfall.until { now.shortfall.by } else { 0 }).collect()
+    fleet.nows().take(2).map(|now| now.shortfalls.of(stamp, false)).collect()
 }
 
 /// Else a late cancel would count, for every timer that was set before.
@@ -595,29 +595,84 @@ fn a_node_that_started_beside_a_slow_clock_allows_for_stamps_without_a_lag() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a right stamp is in doubt")]
-fn known_issue_a_clock_that_falls_back_lets_late_cancels_of_older_timers_count() {
+fn a_clock_that_falls_back_puts_no_older_stamp_in_doubt() {
     let mut fleet = Fleet::running(3, 0);
     let stamp = fleet.now(0).unwrap().stamp().unwrap();
     fleet.pass(10_000);
     fleet.machines[0].error = -300;
     fleet.pass(3_000);
-    assert!(fleet.nows().all(|now| now.shortfall.until < stamp), "known issue: a right stamp is in doubt");
+    assert!(fleet.nows().all(|now| now.shortfalls.of(stamp, false) == 0));
+}
+
+/// The first machine stands still for that long, and its clocks too. Returns its next stamp.
+fn miss_a_suspend(fleet: &mut Fleet, span: u64) -> u64 {
+    fleet.machines[0].error -= span as i64;
+    (1..3).for_each(|node| fleet.run_fast(node, span));
+    (fleet.machines[1].error, fleet.machines[2].error, fleet.time) = (0, 0, fleet.time + span);
+    fleet.now(0).unwrap().stamp().unwrap()
+}
+
+#[test]
+fn each_missed_suspend_is_allowed_for_only_in_the_stamps_around_it() {
+    let mut fleet = Fleet::running(3, 0);
+    let mut stamps = Vec::new();
+    for span in [300, 200, 100, 400] {
+        stamps.push((fleet.time, 0));
+        fleet.pass(5_000);
+        stamps.push((miss_a_suspend(&mut fleet, span), span));
+        fleet.pass(5_000);
+        fleet.machines[0].error = 0;
+        fleet.pass(5_000);
+    }
+    for (stamp, early) in stamps.clone() {
+        assert_eq!(Vec::from_iter(fleet.nows().map(|now| now.shortfalls.of(stamp, false))), [early; 3]);
+        assert_eq!(Vec::from_iter(fleet.nows().map(|now| now.shortfalls.of(stamp, true))), [early, 0, 0]);
+    }
+    for _ in 0..4 {
+        miss_a_suspend(&mut fleet, 100);
+        fleet.pass(5_000);
+        let is_covered = |&(stamp, early)| fleet.nows().all(|now| now.shortfalls.of(stamp, false) >= early);
+        assert!(stamps.iter().all(is_covered), "none is forgotten");
+    }
+}
+
+#[test]
+fn stamps_stay_in_doubt_for_as_long_as_most_clocks_were_a_little_slow() {
+    for slow in [1..3, 0..3] {
+        let mut fleet = Fleet::running(3, 0);
+        fleet.machines[slow].iter_mut().for_each(|it| it.error = -300);
+        fleet.pass(5_000);
+        let stamp = fleet.now(0).unwrap().stamp().unwrap();
+        assert_eq!(stamp + 300, fleet.time);
+        fleet.pass(10_000);
+        fleet.machines.iter_mut().for_each(|it| it.error = 0);
+        fleet.pass(5_000);
+        assert!(fleet.nows().all(|now| now.shortfalls.of(stamp, true) >= 250));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a right stamp is in doubt")]
+fn known_issue_a_clock_that_falls_back_lets_late_cancels_of_timers_from_just_before_count() {
+    let mut fleet = Fleet::running(3, 0);
+    let stamp = fleet.now(0).unwrap().stamp().unwrap();
+    miss_a_suspend(&mut fleet, 300);
+    fleet.pass(3_000);
+    assert!(
+        fleet.nows().all(|now| now.shortfalls.of(stamp, true) == 0),
+        "known issue: a right stamp is in doubt"
+    );
 }
 
 #[test]
 fn all_learn_that_stamps_were_early_after_one_clock_has_missed_a_short_suspend() {
     for span in [100, 500, 900] {
         let mut fleet = Fleet::running(3, 0);
-        fleet.machines[0].error = -span;
-        fleet.run_fast(1, span as u64);
-        fleet.run_fast(2, span as u64);
-        (fleet.machines[1].error, fleet.machines[2].error, fleet.time) = (0, 0, fleet.time + span as u64);
-        let stamp = fleet.now(0).unwrap().stamp().unwrap();
-        assert_eq!(stamp + span as u64, fleet.time);
+        let stamp = miss_a_suspend(&mut fleet, span);
+        assert_eq!(stamp + span, fleet.time);
         fleet.pass(3_000);
-        for Shortfall { until, by } in fleet.nows().map(|now| now.shortfall) {
-            assert!(stamp <= until && by >= span as u64, "{span}: {by}");
+        for by in fleet.nows().map(|now| now.shortfalls.of(stamp, false)) {
+            assert!(by >= span, "{span}: {by}");
         }
     }
 }
