@@ -6,6 +6,8 @@ Does the whole service, with 40 million documents, 25,000 events a second and 60
 On calm hosts it has only run for 75 s at a time, which ends before compaction has reached its real cost. One machine cannot answer this: six nodes and their generators do not fit on it,
 loopback charges little for packets, and all nodes would share one page cache and one disk. The smallest set-up is six servers and three generators. This was written down before they were started.
 
+The second run asks the same of 0.7.0 (`6826ba33`), on the same set-up, and was also written down first: does an event that is cheaper on one machine shorten the tick and the tail on six, and are compaction's stalls gone there too?
+
 ## 0.6.0: no
 
 **None of the six windows was within the limits, or within twice the bare log's p99.** Over the whole run, commits had a p99 of 88 ms, effects 145 and updates 94, beside 26 for the bare log.
