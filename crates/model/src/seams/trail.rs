@@ -491,7 +491,9 @@ mod tests {
             let value = Needed::BySpace.get(&table, key).unwrap();
             assert!(value.iter().all(|item| is_noted(0, ptr::from_ref(item).addr())));
         }
-        let queue = std::collections::VecDeque::from([7u64]);
+        // So large that it is mapped, as all of a node's memory is. The C library's small blocks may lie beside the constants.
+        let mut queue = std::collections::VecDeque::with_capacity(1 << 20);
+        queue.push_back(7u64);
         Needed::BySpace.note_parts(&queue, 8);
         assert!(is_noted(0, ptr::from_ref(&queue[0]).addr()));
     }
