@@ -1,7 +1,7 @@
 //! Signs that earlier stamps were too early, by so little that their witnesses let them pass: the node's own time steps
 //! forward, or another machine's clock falls back. Either follows a short suspend that a clock has missed.
 //! Each casts doubt only on the stamps since the last readings that ruled it out.
-//! A step is no such sign as far as it only makes up a lag that the stamps have recorded themselves.
+//! As far as a step only makes up a lag that this node's stamps have recorded, it casts doubt only on other nodes' stamps.
 
 use tidewell_model::cluster::Sighting;
 use tidewell_model::time::{Origin, Shortfall, Shortfalls};
@@ -14,6 +14,8 @@ pub(super) struct Steps {
     pub shortfalls: Shortfalls,
     /// The earliest origin that a stamp has had since the last step, with the lag that it recorded.
     lowest: Origin,
+    /// The same without the lag, which the node of the slow clock may not have known.
+    lowest_of_others: Origin,
     /// Until then, a slow clock may have made stamps without a lag, and this node has not seen it fall back.
     has_seen_agreement: bool,
     /// What stamps go by, and when that last moved.
@@ -35,6 +37,7 @@ impl Steps {
         Self {
             shortfalls: Shortfalls::default(),
             lowest: origin,
+            lowest_of_others: origin,
             has_seen_agreement: false,
             origin,
             moved_at: 0,
@@ -49,11 +52,16 @@ impl Steps {
         let recorded = if self.has_seen_agreement { lag.min(Doubt::SLACK) } else { 0 };
         let (step, until) = (origin - self.lowest, mono.saturating_add_signed(origin));
         self.lowest = if step > JITTER { origin } else { self.lowest.min(origin + recorded as Origin) };
+        let whole_step = origin - self.lowest_of_others;
+        self.lowest_of_others = if whole_step > JITTER { origin } else { self.lowest_of_others.min(origin) };
         self.moved_at = if origin.abs_diff(self.origin) > Doubt::JITTER { mono } else { self.moved_at };
         (self.origin, self.unchecked_from) = (origin, self.unchecked_from.min(until));
-        if let Some(by) = small(step) {
-            let from = self.unchecked_from;
-            self.shortfalls = self.shortfalls.and(Shortfall { from, until, by, is_foreign: false });
+        let own = small(step).unwrap_or(0);
+        for (by, is_foreign) in [(own, false), (small(whole_step).unwrap_or(0).saturating_sub(own), true)] {
+            if by > 0 {
+                let from = self.unchecked_from;
+                self.shortfalls = self.shortfalls.and(Shortfall { from, until, by, is_foreign });
+            }
         }
         self
     }
@@ -93,5 +101,17 @@ impl Steps {
             by: fall + small(trail as i64).unwrap_or(0),
             is_foreign: true,
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lag_that_this_node_has_recorded_is_still_allowed_for_in_other_nodes_stamps() {
+        let agreed = Steps::new(10_000).at(10_000, 0, true, 0);
+        let after = agreed.at(9_630, 370, true, 1_000).at(10_000, 0, true, 2_000);
+        assert_eq!([true, false].map(|is_own| after.shortfalls.of(10_600, is_own)), [0, 370]);
     }
 }
