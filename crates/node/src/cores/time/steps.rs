@@ -57,9 +57,11 @@ impl Steps {
         self.moved_at = if origin.abs_diff(self.origin) > Doubt::JITTER { mono } else { self.moved_at };
         (self.origin, self.unchecked_from) = (origin, self.unchecked_from.min(until));
         let own = small(step).unwrap_or(0);
-        for (by, is_foreign) in [(own, false), (small(whole_step).unwrap_or(0).saturating_sub(own), true)] {
+        let whole = small(whole_step).unwrap_or(0).max(own);
+        // The last reading may have been asked for during the suspend, so the first stamps after that precede it.
+        let from = self.unchecked_from.saturating_sub(whole);
+        for (by, is_foreign) in [(own, false), (whole - own, true)] {
             if by > 0 {
-                let from = self.unchecked_from;
                 self.shortfalls = self.shortfalls.and(Shortfall { from, until, by, is_foreign });
             }
         }
@@ -113,5 +115,12 @@ mod tests {
         let agreed = Steps::new(10_000).at(10_000, 0, true, 0);
         let after = agreed.at(9_630, 370, true, 1_000).at(10_000, 0, true, 2_000);
         assert_eq!([true, false].map(|is_own| after.shortfalls.of(10_600, is_own)), [0, 370]);
+    }
+
+    #[test]
+    fn a_step_covers_stamps_that_precede_the_last_reading_by_as_much() {
+        let checked = Steps { unchecked_from: 10_800, ..Steps::new(10_000).at(10_000, 0, true, 0) };
+        let after = checked.at(9_630, 370, true, 1_200).at(10_000, 0, true, 2_000);
+        assert_eq!([10_429, 10_430].map(|stamp| after.shortfalls.of(stamp, false)), [0, 370]);
     }
 }
