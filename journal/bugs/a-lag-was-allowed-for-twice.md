@@ -6,7 +6,7 @@
 
 **Cause.** The leader's clock was 285 ms slow. For about half a second after the send it was not outvoted, so the leader stamped by it, and those stamps recorded a lag of 257 ms. Then its time stepped forward by 249 ms. It took that step as a sign that all earlier stamps were so much too early. But the slow ones had said so themselves, and got the allowance twice. The others had been right.
 
-**Fix.** A step counts only as far as it exceeds the lag that the node's stamps have recorded. A node that has not yet seen the clocks agree counts the whole step as before, since it may have missed a fall, and stamps without a lag.
+**Fix.** A step counts only as far as it exceeds the lag that the node's stamps have recorded, [unless another node made the stamp](a-wide-reading-hides-a-fall.md). A node that has not yet seen the clocks agree counts the whole step as before, since it may have missed a fall, and stamps without a lag.
 
 With the fix, the seed's debug log is the same up to the line where the timer used to wait for a cancel.
 

@@ -123,4 +123,19 @@ mod tests {
         let after = checked.at(9_630, 370, true, 1_200).at(10_000, 0, true, 2_000);
         assert_eq!([10_429, 10_430].map(|stamp| after.shortfalls.of(stamp, false)), [0, 370]);
     }
+
+    #[test]
+    #[should_panic(expected = "known issue: the fall is not seen")]
+    fn known_issue_a_reading_that_waits_through_a_suspend_hides_the_fall() {
+        let reading = |after, earliest, latest| Sighting {
+            store: tidewell_model::NodeId(1),
+            after,
+            clock: tidewell_model::time::Bounds { earliest, latest },
+        };
+        let readings =
+            [reading(0, 10_000, 10_000), reading(600, 9_200, 10_000), reading(1_400, 9_200, 9_200)];
+        let mut steps = Steps::new(10_000);
+        readings.windows(2).for_each(|pair| steps.on_readings((pair[0], pair[1]), 0, 10_000, 1_400));
+        assert_eq!(steps.shortfalls.of(10_550, false), 800, "known issue: the fall is not seen");
+    }
 }
