@@ -6,7 +6,7 @@ entries mention were made by models, and their testers and readers were models t
 
 | Topic | Entries |
 |---|---|
-| The aim | [The main job](main-job.md), [a real application](a-real-application.md), [the benchmarks in full](benchmark-rules.md), [the baseline](baseline.md), the figures of [the first](first-release-figures.md), [second](second-release-figures.md), [fourth](fourth-release-figures.md), [fifth](fifth-release-figures.md) and [sixth release](sixth-release-figures.md) |
+| The aim | [The main job](main-job.md), [a real application](a-real-application.md), [the benchmarks in full](benchmark-rules.md), [the baseline](baseline.md), the figures of [the first](first-release-figures.md), [second](second-release-figures.md), [fourth](fourth-release-figures.md), [fifth](fifth-release-figures.md), [sixth](sixth-release-figures.md) and [seventh release](seventh-release-figures.md) |
 | The code's shape | [Cores and drivers](cores-and-drivers.md), [layout](layout.md), [a space](shape-of-a-space.md) and [its parts](executor-parts.md), [a header](shape-of-a-header.md), [the rules in parts](parts-of-the-rules.md), [what we assume of libraries](libraries.md), [running the checks](running-the-checks.md) |
 | The path of an event | [One commit](one-commit.md), [one edit](one-edit.md), [the tick](tick.md), [costs that follow the load](costs-follow-load.md), [rounds](rounds.md), [new keys](new-keys.md), [one filter of keys](one-filter-of-keys.md), [cheaper reads](cheaper-reads.md), [effects in bulk](effects-in-bulk.md), [packed entries](packed-entries.md), [waiting deltas](waiting-deltas.md), [old rows](old-rows-stay-where-they-lie.md), [buffers by lane](buffers-by-lane.md), [the cost of a run](cost-of-a-run.md), [fewer steps in it](fewer-steps-in-a-run.md), [pages and lanes](pages-and-lanes.md), [the steps together](the-steps-together.md), [three machines](three-machines.md) |
 | Clients | [Gateway](gateway.md), [watches](watches.md), [fan-out](fan-out.md), [watchers' rounds](watchers-rounds.md), [change feeds](change-feeds.md), [their pages](feed-pages.md), [the package and `dev`](sdk.md), [console](console.md), [seeing trouble](seeing-trouble.md), [shared connections](shared-connections.md), [keys and conditions](keys-and-conditions.md), [copying a space](copying-a-space.md), [optimistic edits](optimistic-edits.md), [watches over HTTP](watches-over-http.md), [proxies](proxies.md), [plain records and CSV](plain-records-and-csv.md), [the test engine](test-engine.md), [noticing silence](noticing-silence.md), [a post's 404](a-posts-404-is-final.md), [kept refusals](kept-refusals.md), [identity providers](identity-providers.md), [withdrawing their tokens](withdrawals.md), [the Python client](python-client.md), [exact numbers](exact-numbers.md), [one table of exchanges](one-table-of-exchanges.md) |

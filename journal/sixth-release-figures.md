@@ -1,6 +1,40 @@
 # The sixth release's figures
 
-[Performance](../docs/performance.md) has the method and the table of 0.6.0, and [nine machines](nine-machines.md#9-the-release-on-nine-and-on-six) the runs on separate ones. This is what they leave out. Times are in ms.
+These are the runs of 0.6.0 on one machine. [Nine machines](nine-machines.md#9-the-release-on-nine-and-on-six) has those on separate ones.
+
+## The table
+
+Each cell gives all three runs. Times are in ms, from post to commit. A missed event was refused or lost its connection, and a dash means that over 1% were missed. Every answer was checked and right.
+
+| Workload | Offered a second | Seconds | Version | p50 | p99 | Effect p99 | Missed, % | CPU µs an event |
+|---|---|---|---|---|---|---|---|---|
+| `tidewell` | 25,000 | 20 | 0.6.0 | 10, 8, 9 | 25, 24, 19 | 45, 42, 32 | 0 | 233, 222, 226 |
+| | | 20 | 0.5.0 | 15, 15, 19 | 403, 502, 148 | 617, 856, 250 | 0 | 297, 298, 329 |
+| | | 10 | Baseline | 127, 194, 230 | 1,197, 2,990, 3,115 | 3,144, 5,702, 5,673 | 0 | 442, 455, 465 |
+| | 40,000 | 300 | 0.6.0 | 16, 18, 20 | 63, 82, 233 | 113, 143, 298 | 0, 0, 0.2 | 197, 207, 219 |
+| | 50,000 | 20 | 0.6.0 | 25, 22, 25 | 65, 39, 44 | 100, 67, 77 | 0 | 200, 184, 193 |
+| | | 20 | 0.5.0 | 1,110, 875, 76 | – | – | 4, 6, 16 | 261, 232, 273 |
+| `counter` | 20,000 | 10 | 0.6.0 | 11, 12, 12 | 23, 26, 22 | 45, 51, 41 | 0 | 122, 133, 129 |
+| | | 10 | 0.5.0 | 13, 13, 13 | 24, 24, 23 | 45, 40, 41 | 0 | 186, 175, 181 |
+| `hot` | 10,000 | 10 | 0.6.0 | 3, 5, 5 | 6, 8, 7 | | 0 | 83, 89, 90 |
+| | | 10 | 0.5.0 | 5, 5, 6 | 7, 8, 9 | | 0 | 97, 96, 93 |
+| `projects` | 3,000 | 10 | 0.6.0 | 12, 14, 14 | 25, 28, 27 | 40, 44, 44 | 0 | 864, 1,073, 1,027 |
+| | | 10 | 0.5.0 | 13, 13, 13 | 27, 27, 29 | 44, 40, 45 | 0 | 1,099, 1,077, 1,176 |
+
+Short runs flatter, since they end before the stores compact their files or other spaces become popular. An event of `tidewell` sends about 2.8 KB between nodes.
+
+### Method
+
+The versions ran [the benchmarks](../docs/benchmarks.md) in turn, on 32 virtual AMD EPYC cores with nothing else to do. Three nodes had four cores each, default settings, three copies and fsync. They shared one disk. `tidewell` had 2 million documents:
+
+```sh
+tidewell-lab bench tidewell --doc-scale 0.05 --executors 0 --client shared \
+  --server-cores 0-11 --own-cores --generator-cores 16-31 --rate 40000 --duration 300s --warm-up 5s
+```
+
+The other three workloads ran at the same time as each other, each on three nodes that shared six cores.
+
+The commits were `f48ee1a1` for 0.6.0, `a35585d0` for 0.5.0, and `feab656e` for the baseline, which is the first version that did the whole job. The baseline ran with its own generator, over HTTP, with two separate executors.
 
 ## Against the targets
 
