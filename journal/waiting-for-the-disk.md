@@ -18,7 +18,7 @@ Only the last was built.
 - **The call waits before its leader sees it,** so to the rules it is a late message, and no promise rests on this. What is read is thrown away, and a wrong guess costs only time.
 - **Order is kept** among clients' calls to a space, among its holder's, and among one node's deliveries.
 - **One call in 16 is tried** until one misses, and then all for 10 s. So a store whose rows are in memory makes a sixteenth more of these reads.
-- **A wait ends after 100 ms,** or when 4,096 calls wait. The lane then reads the disk as before. Some file systems refuse to tell what is in memory, so if the very first wait is in vain, none follows for ten minutes.
+- **A wait ends after 100 ms,** or when 4,096 calls wait. The lane then reads the disk as before. The calls behind one that [waited in vain](bugs/a-space-waited-in-vain-for-each-of-its-waves.md) do not wait for a second. Some file systems refuse to tell what is in memory, so if the very first wait is in vain, none follows for ten minutes.
 
 ## Measured
 

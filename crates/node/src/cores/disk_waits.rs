@@ -22,6 +22,8 @@ const LONGEST_WAIT: Millis = 100;
 const MOST_CALLS: usize = 4_096;
 /// Some file systems cannot tell what is in memory. If the first wait is in vain, none follows for this long.
 const OFF_FOR: Millis = 600_000;
+/// Rows can also leave the memory as fast as they come. A line that has waited in vain does not wait again for this long.
+const EXCUSED_FOR: Millis = 10 * LONGEST_WAIT;
 
 /// The calls that keep their order.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -54,6 +56,7 @@ pub(super) struct DiskWaits {
     /// Oldest first.
     calls: VecDeque<Waiting>,
     lengths: HashMap<Line, usize>,
+    excused_until: HashMap<Line, Millis>,
     untried: u32,
     wary_until: Millis,
     off_until: Millis,
@@ -91,6 +94,7 @@ impl DiskWaits {
             return Some(call);
         }
         let line = Line::of(from, space, request);
+        let lacks_rows = lacks_rows && self.excused_until.get(&line).is_none_or(|&until| now >= until);
         if !lacks_rows && !self.lengths.contains_key(&line) {
             return Some(call);
         }
@@ -113,6 +117,7 @@ impl DiskWaits {
         }
         self.retry_at = now + RETRY_AFTER;
         self.lengths.clear();
+        self.excused_until.retain(|_, until| now < *until);
         for (place, mut waiting) in std::mem::take(&mut self.calls).into_iter().enumerate() {
             if let (true, Message::Call { space, request, .. }) = (waiting.lacks_rows, &waiting.call) {
                 waiting.lacks_rows = !is_in_memory(space, request);
@@ -121,6 +126,9 @@ impl DiskWaits {
             let is_overdue = now >= waiting.since + LONGEST_WAIT;
             if is_overdue && !self.has_paid {
                 self.off_until = now + OFF_FOR;
+            }
+            if is_overdue && waiting.lacks_rows {
+                self.excused_until.insert(waiting.line, now + EXCUSED_FOR);
             }
             let is_free = !waiting.lacks_rows && !self.lengths.contains_key(&waiting.line);
             if is_free || is_overdue || place < surplus || now < self.off_until {
@@ -223,7 +231,23 @@ mod tests {
         assert_eq!(lane.after(1), [0, 2, 4]);
         assert_eq!(lane.offer("a"), Some(5));
         assert_eq!((lane.after(LONGEST_WAIT), lane.waits.count), (vec![3], 2));
-        assert_eq!(lane.offer("c"), None, "waiting has paid before");
+        lane.cold = "b";
+        assert_eq!(lane.offer("b"), None, "waiting has paid before");
+    }
+
+    #[test]
+    fn a_space_whose_rows_never_stay_in_memory_waits_for_a_tenth_of_the_time_at_most() {
+        let mut lane = Lane::wary();
+        lane.cold = "c";
+        assert_eq!(lane.after(1), [0]);
+        let mut waited = 0;
+        for _ in 0..10 * (EXCUSED_FOR + LONGEST_WAIT) {
+            if !lane.waits.is_empty() || lane.offer("c").is_none() {
+                waited += 1;
+            }
+            lane.after(1);
+        }
+        assert_eq!(waited, 10 * LONGEST_WAIT);
     }
 
     #[test]
