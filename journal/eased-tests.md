@@ -142,3 +142,10 @@ A reader who had written none of them compared each with its original.
 | `keys_beyond_the_budget_are_read` | It allows fewer reads, within a wider band. Its demands on answers are the same. |
 | `a_compaction_that_meets_a_bad_sector_…`, the sandbox's trap out of bounds, `only_what_is_noted_again_…` | As strict, with other set-ups. |
 | The checked engine's `census`, the ticker's test, the scheduler's excuse for confined followers | Stricter. |
+
+## Made strict again in 0.7.0
+
+| Test | Now |
+|---|---|
+| `a_racing_clock_beside_a_dead_machine_…` | It could pass with every cancel too late to be judged, and then allowed a timer that never fires. Each space now has a second timer that nobody cancels, which must fire, and not early. A cancel that was surely late must lose. Neither demand depends on how fast the machine is. |
+| `a_link_that_stays_slow_commits` | The write must commit within the five seconds that a gateway waits. |

@@ -142,14 +142,18 @@ fn a_racing_clock_beside_a_dead_machine_fires_no_timer_ahead_of_its_cancel() {
     cluster.restart(&fast).unwrap();
     let first = Space::once_ready(cluster, "first");
     let program = "on: {
-        arm(ctx, delayMs) { ctx.send('p/_due', 1, { delayMs, key: 'k' }); },
+        arm(ctx, delayMs) {
+            ctx.send('p/_due', 'fired', { delayMs, key: 'k' });
+            ctx.send('p/_due', 'uncancelled', { delayMs });
+        },
         cancel(ctx) { ctx.cancel('k'); },
-        _due(ctx) { ctx.set('fired', Date.now()); },
+        _due(ctx, id) { ctx.set(id, Date.now()); },
     }";
     teams(&first).iter().for_each(|space| drop(space.deploy("p", program)));
     await_a_space_led_by(&first, &fast);
     let (began, due_at) = (Instant::now(), now() + DELAY.as_millis() as u64);
     teams(&first).iter().for_each(|space| drop(space.run("arm", DELAY.as_millis())));
+    let all_were_due = Instant::now() + DELAY + Duration::from_secs(1);
     let mut cluster = first.into_cluster();
     cluster.kill(&dead).unwrap();
 
@@ -158,12 +162,20 @@ fn a_racing_clock_beside_a_dead_machine_fires_no_timer_ahead_of_its_cancel() {
     cluster.restart_killed().unwrap();
     let first = Space::on(cluster.into(), "first");
     eventually("its port", || status_at(&first.cluster.nodes[2].url, ""));
-    let were_in_time = Vec::from_iter(teams(&first).iter().map(|space| {
+    let cancels = Vec::from_iter(teams(&first).iter().map(|space| {
+        let was_late = Instant::now() > all_were_due;
         space.run("cancel", "null");
-        began.elapsed() < DELAY - Duration::from_secs(1)
+        (began.elapsed() < DELAY - Duration::from_secs(1), was_late)
     }));
     std::thread::sleep((DELAY + Duration::from_secs(5)).saturating_sub(began.elapsed()));
-    for (space, was_in_time) in teams(&first).iter().zip(were_in_time) {
+    for (space, (was_in_time, was_late)) in teams(&first).iter().zip(cancels) {
+        let fired_at = |id: &str| {
+            eventually(id, || Some(space.get(&format!("docs/{id}"))).filter(|it| it.status != 404))
+                .is(200)
+                .as_u64()
+        };
+        assert!(fired_at("uncancelled") >= Some(due_at - 1_000));
+        assert!(!was_late || fired_at("fired") >= Some(due_at - 1_000));
         let fired = space.get("docs/fired");
         assert!(
             fired.status == 404 || !was_in_time && fired.is(200).as_u64() >= Some(due_at - 1_000),

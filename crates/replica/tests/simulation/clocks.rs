@@ -47,9 +47,9 @@ fn fate_at(version: Version, behind: i64, trouble: impl Fn(&mut Cluster)) -> Fat
     plain
 }
 
-/// Until a write is released, or for six seconds. What is then under way is lost.
+/// Until a write is released, or for the five seconds that a gateway waits. What is then under way is lost.
 fn slow_down(cluster: &mut Cluster, from_leader: Millis, to_leader: Millis) {
-    let (mut under_way, before, until) = (Vec::new(), cluster.history.released, cluster.now + 6_000);
+    let (mut under_way, before, until) = (Vec::new(), cluster.history.released, cluster.now + 5_000);
     while cluster.history.released == before && cluster.now < until {
         cluster.parked = Some(Vec::new());
         cluster.run(STEP_MS);
