@@ -34,6 +34,8 @@ export interface Request {
   after?: Promise<unknown>;
   /** Gets the text of an answer over HTTP so far, for as long as it asks for more. */
   onStart?: (text: string) => boolean;
+  /** Its time begins again whenever more of a successful answer has come than ever before. */
+  outlastsSlowLinks?: boolean;
 }
 
 export interface Attempt {
@@ -51,6 +53,8 @@ export interface Attempt {
   onSent(): void;
   /** Its answer, or a piece of that, has come. */
   onLife(): void;
+  /** So many characters of a successful answer over HTTP have come. */
+  onProgress: ((length: number) => void) | undefined;
 }
 
 const FETCHES_BEFORE_SHARING = 4;
@@ -157,6 +161,7 @@ export class Carrier {
         if (listener && !listener(text)) listener = undefined;
         renew();
         attempt.onLife();
+        if (response.ok) attempt.onProgress?.(text.length);
       });
       const isJson = response.headers.get("content-type")?.startsWith("application/json");
       return {

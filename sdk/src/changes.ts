@@ -83,8 +83,9 @@ export async function* pagesOf<Value>(
   const { part = "", follow = false, signal, timeoutMs = transport.timeoutMs } = options;
   // A consumer that has lost its cursor would get the state with no reset, and keep what was deleted.
   if (options.after === "") throw new TypeError("`after` is empty: give a cursor, or leave it out");
-  const ending = new AbortController();
-  const end = () => ending.abort(signal?.reason);
+  let wanted = new AbortController();
+  /** Ends the requests that are under way. */
+  const end = () => wanted.abort(signal?.reason);
 
   /** `onNext` gets the cursor of a page that has more, while the rest of that is on its way. */
   function ask(after: string, waitMs: number, onNext: (next: string) => void): Promise<ChangePage<Value>> {
@@ -106,10 +107,11 @@ export async function* pagesOf<Value>(
       gives: "changes",
       waitMs,
       onStart,
+      outlastsSlowLinks: true,
     };
     return transport.request(
       request,
-      transport.terms({ timeoutMs: timeoutMs + waitMs, signal: ending.signal }),
+      transport.terms({ timeoutMs: timeoutMs + waitMs, signal: wanted.signal }),
     );
   }
 
@@ -125,6 +127,13 @@ export async function* pagesOf<Value>(
     return { after, page, next };
   }
 
+  /** A page that was asked for in vain would share the link with it. */
+  function beginAlone(after: string, waitMs: number) {
+    end();
+    if (!signal?.aborted) wanted = new AbortController();
+    return begin(after, waitMs);
+  }
+
   if (signal?.aborted) end();
   signal?.addEventListener("abort", end);
   try {
@@ -135,7 +144,7 @@ export async function* pagesOf<Value>(
       let page: ChangePage<Value>;
       try {
         page = await asked.page;
-        if (ending.signal.aborted) throw ending.signal.reason;
+        if (wanted.signal.aborted) throw wanted.signal.reason;
       } catch (error) {
         if (follow && signal?.aborted) return;
         // One that was asked for early may have run out of time while the application had the thread.
@@ -143,13 +152,13 @@ export async function* pagesOf<Value>(
         // A later `now` would skip what has been committed meanwhile.
         if (asked.after === "now") throw error;
         if (!isEarly) options.onOutage?.(error);
-        [asked, isEarly] = [begin(asked.after, 0), false];
+        [asked, isEarly] = [beginAlone(asked.after, 0), false];
         continue;
       }
       yield page;
       if (!follow && !page.more) return;
       // A second attempt may have brought another page than the first had begun.
-      [asked, isEarly] = ahead?.after === page.next ? [ahead, true] : [begin(page.next, waitMs), false];
+      [asked, isEarly] = ahead?.after === page.next ? [ahead, true] : [beginAlone(page.next, waitMs), false];
     }
   } finally {
     signal?.removeEventListener("abort", end);

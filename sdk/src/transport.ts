@@ -111,11 +111,11 @@ export class Transport {
       const isRead = request.key === undefined && request.waitMs === undefined;
       // That settles for whom it is made.
       if (isRead && this.#reads.areFull) caller.token().catch(() => caller.fix());
-      const body = await within(deadline - now(), outer, (stop) =>
-        isRead
-          ? this.#reads.inTurn(stop, () => this.#repeat(request, trail, stop))
-          : this.#repeat(request, trail, stop),
-      );
+      const body = await within(deadline - now(), outer, (stop, renew) => {
+        if (request.outlastsSlowLinks) trail.onProgress = atEachRecord(renew);
+        const repeat = () => this.#repeat(request, trail, stop);
+        return isRead ? this.#reads.inTurn(stop, repeat) : repeat();
+      });
       trail.unanswered = isUnheard;
       return body;
     } catch (error) {
@@ -221,6 +221,7 @@ export class Transport {
         needsDate,
         onSent,
         onLife: () => this.lookout.hear(url),
+        onProgress: trail.onProgress,
       };
       const carry = (stop: Stop) => this.carrier.attempt(request, attempt, stop);
       const answer = await (moves < MOST_MOVES
@@ -293,6 +294,16 @@ interface Trail {
   isSettled?: boolean;
   caller: Caller;
   failure?: unknown;
+  onProgress?: (length: number) => void;
+}
+
+/** Calls `action` for each length that is the greatest so far. */
+function atEachRecord(action: () => void): (length: number) => void {
+  let record = 0;
+  return (length) => {
+    if (length > record) action();
+    record = Math.max(record, length);
+  };
 }
 
 /** Gives the request a key by the node's clock, once. */

@@ -1,21 +1,19 @@
 // What a proxy does to paths, and what it answers in a node's place.
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
 import { type AddressInfo, createServer, type Socket } from "node:net";
-import { join } from "node:path";
 import { after, type TestContext, test } from "node:test";
 import { Admin, signToken } from "tidewell/server";
-import { startNginx } from "./nginx.js";
+import WebSocket from "ws";
+import { startManualsNginx, startNginx } from "./nginx.js";
+import { pretendNode } from "./pretend.js";
 import { Cluster, ENV, eventually, FORBIDDEN, ROOT, Service } from "./support.js";
 
 const cluster = await Cluster.start(1, 1);
 after(() => cluster.stop());
 
 test("the manual's nginx passes paths on unchanged", async (t) => {
-  const [, server = ""] =
-    /\nserver \{(.*?)\n\}/s.exec(readFileSync(join(ROOT, "docs/proxies.md"), "utf8")) ?? [];
-  const url = `http://127.0.0.1:${await startNginx(t, cluster, server.replace("//tidewell", "//nodes"))}/db`;
+  const url = await startManualsNginx(t, Array(3).fill(cluster.nodes[0]?.url));
   const client = cluster.client(await cluster.space(), { url });
   t.after(() => client.close());
   const init = { method: "PUT", body: "1", headers: { authorization: `Bearer ${cluster.token}` } };
@@ -24,6 +22,24 @@ test("the manual's nginx passes paths on unchanged", async (t) => {
     assert.equal((await client.list(id).next()).value?.id, id);
   }
   await new Promise((resolve, onError) => client.watch({ ids: ["a"] }, resolve, { onError }));
+});
+
+test("the manual's nginx avoids a node that hangs, although the others hold WebSockets", async (t) => {
+  let swallowed = 0;
+  const hung = await pretendNode(t, () => swallowed++);
+  const sound = await Promise.all([1, 2].map(() => pretendNode(t, (_, response) => response.end())));
+  const url = await startManualsNginx(t, [hung.url, ...sound.map((it) => it.url)]);
+  for (let socket = 0; socket < 9; socket++) await once(new WebSocket(`${url}/v1/socket`), "open");
+  for (const socket of hung.sockets.clients) socket.terminate();
+  for (let request = 0; request < 12; request++) {
+    let [isAnswered, before] = [false, swallowed];
+    fetch(`${url}/healthz`).then(
+      () => (isAnswered = true),
+      () => {},
+    );
+    await eventually("an answer", () => isAnswered || swallowed > before);
+  }
+  assert.equal(swallowed, 1);
 });
 
 test("no id becomes another path behind an nginx that tidies paths", async (t) => {

@@ -5,6 +5,7 @@ import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { UnsecuredJWT } from "jose";
 import { Client, type RequestError } from "tidewell";
+import { Admin } from "tidewell/server";
 import WebSocket from "ws";
 import { Link } from "../src/link.js";
 import type { WebSocketClass } from "../src/socket.js";
@@ -29,6 +30,24 @@ describe("slowness", { concurrency: true }, () => {
     const client = new Client({ url, space: "s", token: "t", timeoutMs: PATIENCE_MS });
     await Promise.all([client.list("").next(), client.put("large", "x".repeat(900_000))]);
     assert.deepEqual(asked.sort(), ["GET", "POST"]);
+  });
+
+  test("a feed's page that keeps coming outlasts the timeout, and one that keeps breaking off does not", async (t) => {
+    let pieces = 12;
+    const { url } = await pretendNode(t, async (request, response) => {
+      if (request.url === "/healthz") return void response.end();
+      response.setHeader("content-type", "application/json");
+      for (let piece = 0; piece < pieces; piece++) {
+        response.write(" ");
+        await sleep(500);
+      }
+      if (pieces === 1) response.destroy();
+      else response.end('{"next":"a","more":false,"changes":[]}');
+    });
+    const admin = new Admin({ url, token: "t", timeoutMs: 4000 });
+    assert.equal((await admin.changes("f").next()).value?.next, "a");
+    pieces = 1;
+    await assert.rejects(admin.changes("f").next(), { name: "UnavailableError" });
   });
 
   test("a large write leaves a silent node", async (t) => {
