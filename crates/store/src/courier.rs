@@ -21,11 +21,33 @@ const MOST_FOR_A_SHARD: usize = 8 << 20;
 /// A target shard, by its first hash.
 pub(crate) type Destination = SpaceHash;
 
+/// Of some deliveries, and of the light ones among them.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Weight {
+    pub all: usize,
+    light: usize,
+}
+
+impl Weight {
+    pub fn of(delivery: &Delivery) -> Self {
+        let all = delivery.weight();
+        Self { all, light: if all <= Delivery::LIGHT_WEIGHT { all } else { 0 } }
+    }
+
+    pub fn is_light(self) -> bool {
+        self.all == self.light
+    }
+
+    pub fn add(&mut self, other: Self) {
+        (self.all, self.light) = (self.all + other.all, self.light + other.light);
+    }
+}
+
 #[derive(Clone, Debug)]
 struct Consignment {
     deliveries: Arc<Vec<Delivery>>,
     destination: Destination,
-    weight: usize,
+    weight: Weight,
 }
 
 #[derive(Debug)]
@@ -34,7 +56,7 @@ pub struct Courier {
     /// How many lanes each node has said it has. Others are taken to be like this one.
     lanes: HashMap<NodeId, usize>,
     own_lanes: usize,
-    weights: HashMap<Destination, usize>,
+    weights: HashMap<Destination, Weight>,
     weight: usize,
     max_weight: usize,
     deadline: Millis,
@@ -132,8 +154,9 @@ impl Courier {
     }
 
     fn unload(&mut self, Consignment { destination, weight, .. }: &Consignment) {
-        self.weight -= weight;
-        self.weights.entry(*destination).and_modify(|sum| *sum -= weight);
+        self.weight -= weight.all;
+        let less = |sum: &mut Weight| (sum.all, sum.light) = (sum.all - weight.all, sum.light - weight.light);
+        self.weights.entry(*destination).and_modify(less);
     }
 
     pub(crate) fn destination(&self, target: &Name) -> Destination {
@@ -141,33 +164,36 @@ impl Courier {
     }
 
     /// With `more` on top of what is under way. Each shard has a little room, however many others are silent.
-    pub(crate) fn has_room(&self, destination: Destination, more: usize) -> bool {
-        let parts = if self.weight + more < self.max_weight { 4 } else { 128 };
-        self.weights.get(&destination).unwrap_or(&0) + more <= MOST_FOR_A_SHARD.min(self.max_weight / parts)
+    /// A delivery that `is_light` has some that large ones cannot take.
+    pub(crate) fn has_room(&self, destination: Destination, more: Weight, is_light: bool) -> bool {
+        let parts = if self.weight + more.all < self.max_weight { 4 } else { 128 };
+        let most = MOST_FOR_A_SHARD.min(self.max_weight / parts);
+        let Weight { all, light } = self.weights.get(&destination).copied().unwrap_or_default();
+        all + more.all <= most || is_light && light + more.light <= most / 2
     }
 
     /// They must all come from one shard.
     pub(crate) fn send(&mut self, now: Millis, deliveries: Vec<Delivery>) {
-        let mut open = BTreeMap::<_, (Vec<Delivery>, usize)>::new();
+        let mut open = BTreeMap::<_, (Vec<Delivery>, Weight)>::new();
         for delivery in deliveries {
             let hash = delivery.target.space_hash();
             let lanes = self.caller.router().target(hash).and_then(|node| self.lanes.get(&node));
             let lane = LaneId::of(hash, lanes.copied().unwrap_or(self.own_lanes)).index;
             let destination = self.destination(&delivery.target);
             let call = open.entry((destination, lane)).or_default();
-            call.1 += delivery.weight();
+            call.1.add(Weight::of(&delivery));
             call.0.push(delivery);
-            if call.1 >= Delivery::FULL_WEIGHT {
+            if call.1.all >= Delivery::FULL_WEIGHT {
                 self.call(now, destination, std::mem::take(call));
             }
         }
         open.into_iter().for_each(|((destination, _), call)| self.call(now, destination, call));
     }
 
-    fn call(&mut self, now: Millis, destination: Destination, (deliveries, weight): (Vec<Delivery>, usize)) {
+    fn call(&mut self, now: Millis, destination: Destination, (deliveries, weight): (Vec<Delivery>, Weight)) {
         let Some(first) = deliveries.first().map(|it| it.target.clone()) else { return };
-        self.weight += weight;
-        *self.weights.entry(destination).or_default() += weight;
+        self.weight += weight.all;
+        self.weights.entry(destination).or_default().add(weight);
         let deliveries = Arc::new(deliveries);
         let call = Call::Space(first, Request::Deliver(deliveries.clone()));
         self.caller.call(now, call, now + self.deadline, Consignment { deliveries, destination, weight });

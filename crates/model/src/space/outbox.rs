@@ -156,7 +156,11 @@ impl OutboxRow {
             Parcel::Reply { reply_to, outcome, .. } => {
                 context(reply_to) + outcome.as_ref().map_or_else(|error| error.byte_len(), Json::byte_len)
             }
-            Parcel::Missed { .. } | Parcel::GivenUp { .. } | Parcel::Inquiry | Parcel::Farewell(_) => 0,
+            Parcel::Missed { .. }
+            | Parcel::GivenUp { .. }
+            | Parcel::Inquiry
+            | Parcel::Farewell(_)
+            | Parcel::Knock(_) => 0,
         };
         Self::LEAST_WEIGHT + content
     }
@@ -216,9 +220,21 @@ pub enum Parcel {
         first: u64,
         last: u64,
     },
+    /// Goes alone, in place of a large letter for this program or of a large reply, to ask whether there is room by now.
+    /// It is never stored, and never taken. From version 7.
+    Knock(Option<Name>),
 }
 
 impl Parcel {
+    /// The one that would stand for it, if it is of a kind that waits for room.
+    pub fn knock(&self) -> Option<Self> {
+        match self {
+            Self::Reply { .. } => Some(Self::Knock(None)),
+            Self::Knock(_) => Some(self.clone()),
+            _ => self.letter().map(|(_, letter)| Self::Knock(Some(letter.program.clone()))),
+        }
+    }
+
     /// The letter that it takes to its target, with the program that sent it.
     pub fn letter(&self) -> Option<(&Name, &Letter)> {
         match self {
@@ -262,6 +278,8 @@ impl Delivery {
     /// A delivery, or a call of several, ends with the row that takes it to this. Its target's lane serves no other
     /// space while it takes them in.
     pub const FULL_WEIGHT: usize = 1024 * OutboxRow::LEAST_WEIGHT;
+    /// Up to this, a delivery costs hardly more than a [knock](Parcel::Knock).
+    pub const LIGHT_WEIGHT: usize = 8 * OutboxRow::LEAST_WEIGHT;
 
     pub fn weight(&self) -> usize {
         self.rows.iter().map(OutboxRow::weight).sum()
@@ -279,6 +297,8 @@ pub enum Acknowledgement {
     Elsewhere,
     /// The target is closed, or did not answer.
     Failed,
+    /// To a knock: its row is worth sending.
+    Welcome,
 }
 
 /// The rows that the source still holds for a target: `delivered + 1 ..= last`.

@@ -84,7 +84,6 @@ pub struct Leaders<S> {
     tells_usual_at: Millis,
     past_counters: Counters,
     is_behind: bool,
-    first_to_tick: usize,
     cluster_version: Version,
     settings: Arc<Settings>,
     pub(super) outgoing: Vec<(NodeId, Message)>,
@@ -119,7 +118,6 @@ impl<S: View> Leaders<S> {
             readings_at: 0,
             past_counters: Counters::default(),
             is_behind: false,
-            first_to_tick: 0,
             cluster_version: Versions::OF_THIS_RELEASE.oldest,
             settings: Arc::default(),
             tells_usual_at: 0,
@@ -456,10 +454,9 @@ impl<S: View> Leaders<S> {
             now >= *ended_at + KEEPS_HEIRLOOMS_FOR && heirloom.forget(SPACES_FORGOTTEN_PER_TICK)
         });
         let cache_bytes = self.config.cache_bytes / self.led.len().max(1);
-        // They share the lane's spare time, so each is first in its turn.
-        self.first_to_tick = (self.first_to_tick + 1) % self.led.len().max(1);
-        let (last, first) = self.led.split_at_mut(self.first_to_tick);
-        for led in first.iter_mut().chain(last) {
+        // They share the lane's spare time.
+        self.led.pass_turn();
+        for led in self.led.in_turn() {
             led.rules.set_cache_bytes(cache_bytes);
             led.run(&mut self.around, Shard::tick);
         }
@@ -564,7 +561,8 @@ impl<S: View> Leaders<S> {
     fn send_effects(&mut self, is_sealing: bool) {
         self.attend_to_courier();
         let now = self.around.now.mono;
-        for led in self.led.iter_mut().filter(|led| is_sealing || led.rules.has_backlog_of_effects(now)) {
+        // They share the courier's room.
+        for led in self.led.in_turn().filter(|led| is_sealing || led.rules.has_backlog_of_effects(now)) {
             led.run(&mut self.around, |rules, context| {
                 rules.send_backlog(context, &mut self.courier);
                 if is_sealing {

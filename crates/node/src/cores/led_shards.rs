@@ -10,6 +10,7 @@ pub(super) struct LedShards {
     /// In rising order. They lie apart from the shards, so that a search reads one or two lines of memory.
     first_hashes: Vec<SpaceHash>,
     shards: Vec<LedShard>,
+    first_in_turn: usize,
 }
 
 impl LedShards {
@@ -24,6 +25,17 @@ impl LedShards {
 
     pub fn is_congested(&self, hash: SpaceHash, pending_bytes: usize) -> bool {
         self.place_of(hash).is_some_and(|place| self.shards[place].is_congested(pending_bytes))
+    }
+
+    /// All of them, for work in which the first may use up what they share.
+    pub fn in_turn(&mut self) -> impl Iterator<Item = &mut LedShard> {
+        let first = self.first_in_turn.min(self.shards.len());
+        let (last, first) = self.shards.split_at_mut(first);
+        first.iter_mut().chain(last)
+    }
+
+    pub fn pass_turn(&mut self) {
+        self.first_in_turn = (self.first_in_turn + 1) % self.shards.len().max(1);
     }
 
     pub fn add(&mut self, shard: LedShard) {

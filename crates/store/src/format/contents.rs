@@ -226,7 +226,9 @@ fn describe_work(row: &StoredRow) -> Result<Option<String>> {
             | Parcel::LetterOfTenant { letter, .. } => {
                 format!("an effect {}", to(&target, &letter))
             }
-            Parcel::Inquiry | Parcel::Farewell(_) | Parcel::GivenUp { .. } => return Ok(None),
+            Parcel::Inquiry | Parcel::Farewell(_) | Parcel::GivenUp { .. } | Parcel::Knock(_) => {
+                return Ok(None);
+            }
             Parcel::Reply { .. } | Parcel::Bounce { .. } | Parcel::Missed { .. } => {
                 format!("a reply to {target}")
             }

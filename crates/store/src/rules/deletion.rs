@@ -305,6 +305,7 @@ impl Edit<'_, part::Deletion> {
             Parcel::Inquiry
             | Parcel::Farewell(_)
             | Parcel::GivenUp { .. }
+            | Parcel::Knock(_)
             | Parcel::LetterOfTenant { .. } => return Ok(false),
         };
         let disowned = self.outbox().outbox_ends(source)?.unwrap_or(self.first_outbox_ends()).disowned;

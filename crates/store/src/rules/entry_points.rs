@@ -251,6 +251,7 @@ entry_points! {
     }
     Inbox {
         pub fn deliver(source: &Name, after: RowPlace, rows: Vec<OutboxRow>) -> Result<Mark>;
+        pub fn hear_knock(source: &Name, after: RowPlace, program: Option<&Name>) -> Result<Option<Mark>>;
         pub fn mark_of(source: &Name) -> Result<Mark>;
         pub fn give_up_mark(source: &Name);
         pub(super) fn set_vacated_at(time: UnixMs);

@@ -44,8 +44,9 @@ impl Edit<'_, part::Inbox> {
             let must_wait = match &row.parcel {
                 Parcel::Letter { letter, .. }
                 | Parcel::Retry { letter, .. }
-                | Parcel::LetterOfTenant { letter, .. } => self.must_wait(source, letter)?,
-                Parcel::Reply { .. } => !self.has_room_for_effect_of(source)?,
+                | Parcel::LetterOfTenant { letter, .. } => self.must_wait(source, Some(&letter.program))?,
+                Parcel::Reply { .. } => self.must_wait(source, None)?,
+                Parcel::Knock(_) => true,
                 Parcel::Farewell(next) if after == mark.head() => {
                     !self.outbox().take_farewell(source, *next)?
                 }
@@ -76,18 +77,30 @@ impl Edit<'_, part::Inbox> {
         Ok(mark.with(earlier))
     }
 
-    fn must_wait(&mut self, source: &Name, letter: &Letter) -> Result<bool> {
-        // All the space's sends to itself would wait behind one, so its holder fails their runs instead.
-        let is_behind = source != self.space()
-            && !self.header.is_being_deleted()
-            && (self.queue().is_behind(&letter.program, limits::PENDING_EVENTS_FOR_EFFECTS)
-                || self.quota().standing(&letter.program)? == Standing::Full);
-        Ok(is_behind || !self.has_room_for_effect_of(source)?)
+    /// Gives the mark if the row that follows `after` is next, and would have to wait.
+    pub fn hear_knock(
+        &mut self,
+        source: &Name,
+        after: RowPlace,
+        program: Option<&Name>,
+    ) -> Result<Option<Mark>> {
+        let mark = self.deliver(source, after, Vec::new())?;
+        Ok((mark.head() == after && self.must_wait(source, program)?).then_some(mark))
     }
 
-    fn has_room_for_effect_of(&mut self, source: &Name) -> Result<bool> {
-        let growth = if source == self.space() { Growth::OwnEffect } else { Growth::Arrival };
-        self.quota().has_room_for(growth)
+    /// For a letter to this program, or else a reply.
+    fn must_wait(&mut self, source: &Name, program: Option<&Name>) -> Result<bool> {
+        // All the space's sends to itself would wait behind one, so its holder fails their runs instead.
+        if source == self.space() {
+            return Ok(!self.quota().has_room_for(Growth::OwnEffect)?);
+        }
+        if let Some(program) = program.filter(|_| !self.header.is_being_deleted())
+            && (self.queue().is_behind(program, limits::PENDING_EVENTS_FOR_EFFECTS)
+                || self.quota().standing(program)? == Standing::Full)
+        {
+            return Ok(true);
+        }
+        Ok(!self.quota().has_room_for(Growth::Arrival)?)
     }
 
     pub(in crate::rules) fn set_mark(&mut self, source: &Name, mark: &Mark) {
@@ -171,7 +184,7 @@ impl Edit<'_, part::Inbox> {
                 let reply = self.reply(hops, cause, sender, reply_to, &Err(Box::new(error)));
                 self.accept_reply_from(source, place.number, Event { id, ..reply })
             }
-            Parcel::Inquiry | Parcel::Farewell(_) => Ok(()),
+            Parcel::Inquiry | Parcel::Farewell(_) | Parcel::Knock(_) => Ok(()),
             Parcel::GivenUp { first, last } => {
                 if self.header.cold.life.is_in_use {
                     self.failures().list_given_up(source, first, last);

@@ -1,10 +1,12 @@
 //! Sends from the store the rows of pairs that have fallen behind: one delivery at a time for each, until it has
 //! caught up, and in turns among the target shards.
 
-use tidewell_model::outbox::{Delivery, Mark};
-use tidewell_model::{Millis, Name, Text, mark};
+use tidewell_model::outbox::{Delivery, Mark, OutboxRow};
+use tidewell_model::version::SEVENTH;
+use tidewell_model::{Millis, Name, ShortCause, Text, mark};
 
 use super::{MAX_RETRY, Pair};
+use crate::courier::Weight;
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 use crate::shard::{Shard, report};
@@ -15,6 +17,15 @@ const WEIGHT_PER_ROUND: usize = 2 * Delivery::FULL_WEIGHT;
 const COST_OF_A_PAIR: usize = WEIGHT_PER_ROUND / 128;
 /// The line for one target shard may have a pair for this many bytes of the cache.
 const CACHE_PER_PAIR: usize = 4_096;
+/// After so many knocks their row is read again, since it may have been set aside or replaced.
+const KNOCKS_PER_READ: u32 = 32;
+
+/// `None` if the delivery is as cheap, or of a kind that does not wait for room.
+fn knock_for(delivery: &Delivery) -> Option<Delivery> {
+    let row = delivery.rows.first().filter(|row| row.weight() > Delivery::LIGHT_WEIGHT)?;
+    let rows = vec![OutboxRow { parcel: row.parcel.knock()?, cause: ShortCause::None, ..*row }];
+    Some(Delivery { source: delivery.source.clone(), target: delivery.target.clone(), rows, ..*delivery })
+}
 
 impl Shard {
     /// For each round. It does a bounded amount.
@@ -28,13 +39,14 @@ impl Shard {
         let mut ready = std::mem::take(&mut self.drain.ready);
         let share = WEIGHT_PER_ROUND / ready.len().max(1);
         ready.retain(|&destination, line| {
-            let (mut deliveries, mut weight, mut pairs) = (Vec::new(), 0, 0);
-            while weight + pairs * COST_OF_A_PAIR <= share
-                && courier.has_room(destination, weight)
+            let (mut deliveries, mut weight, mut cost) = (Vec::new(), Weight::default(), 0);
+            while cost <= share
+                && courier.has_room(destination, weight, false)
                 && let Some(pair) = line.pop_front()
             {
-                pairs += 1;
-                deliveries.extend(self.next_delivery(context, pair).inspect(|it| weight += it.weight()));
+                let (next, read) = self.next_delivery_or_knock(context, pair);
+                cost += COST_OF_A_PAIR + read;
+                deliveries.extend(next.inspect(|it| weight.add(Weight::of(it))));
             }
             courier.send(now, deliveries);
             !line.is_empty()
@@ -45,6 +57,8 @@ impl Shard {
     /// A pair that finds its line full is forgotten, until its source is listed again.
     fn line_up(&mut self, courier: &Courier, now: Millis) {
         let drain = &mut self.drain;
+        drain.find_stuck(now);
+        drain.resting.extend(std::iter::from_fn(|| drain.refused.next(now)).map(|pair| (now, pair)));
         while drain.resting.first().is_some_and(|(due, _)| *due <= now) {
             let (_, pair) = drain.resting.pop_first().expect("it was just seen");
             let line = drain.ready.entry(courier.destination(&pair.1)).or_default();
@@ -56,6 +70,21 @@ impl Shard {
                 drain.unlisted.add(&pair.0, now + MAX_RETRY);
             }
         }
+    }
+
+    /// With the weight that it has read.
+    fn next_delivery_or_knock(&mut self, context: &mut Context<'_>, pair: Pair) -> (Option<Delivery>, usize) {
+        let flow = self.drain.flow(&pair);
+        let knocks = !std::mem::take(&mut flow.is_welcome) && flow.failures > 0 && self.version >= SEVENTH;
+        flow.knock.take_if(|_| !knocks || flow.failures.is_multiple_of(KNOCKS_PER_READ));
+        if let Some(knock) = &flow.knock {
+            flow.under_way = 1;
+            return (Some(Delivery::clone(knock)), 0);
+        }
+        let Some(delivery) = self.next_delivery(context, pair.clone()) else { return (None, 0) };
+        let (knock, read) = (knock_for(&delivery).filter(|_| knocks), delivery.weight());
+        self.drain.flow(&pair).knock = knock.clone().map(Box::new);
+        (knock.or(Some(delivery)), read)
     }
 
     fn next_delivery(&mut self, context: &mut Context<'_>, pair: Pair) -> Option<Delivery> {

@@ -3,9 +3,11 @@
 //! A row leaves from memory as the log entry that wrote it commits, without waiting for earlier ones to be
 //! acknowledged. That reads nothing. Whatever else befalls a pair of spaces, it *falls behind*: its rows stay in the
 //! store, and once nothing of it is under way, `behind` sends them from there. So a target's mark is all that safety
-//! rests on, and a row is deleted, by `trims`, only when the target has said that it has it.
+//! rests on, and a row is deleted, by `trims`, only when the target has said that it has it. Pairs that a
+//! target has `refused` take turns at asking it again.
 
 mod behind;
+mod refused;
 mod trims;
 mod unlisted;
 
@@ -17,10 +19,12 @@ use tidewell_model::outbox::{Acknowledgement, Delivery, Mark, OutboxRow, Parcel}
 use tidewell_model::request::Response;
 use tidewell_model::{HashMap, Millis, Name, backoff, mark};
 
+use self::refused::{Door, Refused};
 use self::trims::Trims;
 use self::unlisted::Unlisted;
 use super::{Shard, report};
-use crate::courier::Destination;
+use crate::courier::{Destination, Weight};
+use crate::rules::Edit;
 use crate::{Context, Courier};
 
 const FIRST_RETRY: Millis = 10;
@@ -31,7 +35,7 @@ const WAITS_TOLD: usize = 1_000;
 /// A source and a target.
 type Pair = (Name, Name);
 
-/// A pair that has undelivered rows. If none is under way, it is in one of the drain's two lines.
+/// A pair that has undelivered rows. If none is under way, it is in one of the drain's lines.
 #[derive(Debug, Default)]
 struct Flow {
     /// The rows up to this number are deleted, or among the trims.
@@ -46,6 +50,10 @@ struct Flow {
     failing_since: Option<Millis>,
     /// What the target last answered, if it fell short.
     mark: Option<Mark>,
+    /// What it asks with while it fails, if its first row is large.
+    knock: Option<Box<Delivery>>,
+    /// The target has asked for that row.
+    is_welcome: bool,
     /// Where among the fresh deliveries its last was put, and its weight. It may have been sent since.
     fresh: (usize, usize),
 }
@@ -60,7 +68,10 @@ pub(super) struct Drain {
     fresh: Vec<Delivery>,
     /// The flows that are behind wait for their time, and then for room.
     resting: BTreeSet<(Millis, Pair)>,
+    refused: Refused,
     ready: BTreeMap<Destination, VecDeque<Pair>>,
+    /// By since when they have been failing, until they are stuck.
+    failing: BTreeSet<(Millis, Pair)>,
     /// Those that have been failing for long: their targets, by source.
     pub stuck: BTreeMap<Name, BTreeSet<Name>>,
 }
@@ -101,10 +112,12 @@ impl Drain {
 
     /// The store has rows for the pair.
     fn discover(&mut self, pair: Pair) {
-        self.flows.entry(pair).or_insert_with_key(|pair| {
+        let flow = self.flows.entry(pair).or_insert_with_key(|pair| {
             self.resting.insert((0, pair.clone()));
             Flow { is_behind: true, ..Flow::default() }
         });
+        // They may be others than before.
+        flow.knock = None;
     }
 
     fn flow(&mut self, pair: &Pair) -> &mut Flow {
@@ -113,6 +126,10 @@ impl Drain {
 
     /// One of the pair's deliveries has ended, at `failed_at` if it got nowhere.
     fn land(&mut self, pair: Pair, fell_short: bool, failed_at: Option<Millis>) {
+        self.land_at(None, pair, fell_short, failed_at);
+    }
+
+    fn land_at(&mut self, door: Option<Door>, pair: Pair, fell_short: bool, failed_at: Option<Millis>) {
         let flow = self.flow(&pair);
         flow.under_way -= 1;
         flow.is_behind |= fell_short;
@@ -122,23 +139,40 @@ impl Drain {
         if !flow.is_behind {
             return self.forget(&pair);
         }
-        flow.failures = failed_at.map_or(0, |_| flow.failures + 1);
-        flow.failing_since = failed_at.map(|now| flow.failing_since.unwrap_or(now));
-        let due = failed_at.map_or(0, |now| now + backoff(FIRST_RETRY, MAX_RETRY, flow.failures));
-        if failed_at.zip(flow.failing_since).is_some_and(|(now, since)| now >= since + STUCK_AFTER) {
-            self.stuck.entry(pair.0.clone()).or_default().insert(pair.1.clone());
-        } else {
-            self.unstick(&pair);
+        let Some(now) = failed_at else {
+            (flow.failures, flow.knock) = (0, None);
+            let since = flow.failing_since.take();
+            self.unstick(&pair, since);
+            self.resting.insert((0, pair));
+            return;
+        };
+        flow.failures += 1;
+        let due = now + backoff(FIRST_RETRY, MAX_RETRY, flow.failures);
+        if flow.failing_since.is_none() {
+            flow.failing_since = Some(now);
+            self.failing.insert((now, pair.clone()));
         }
-        self.resting.insert((due, pair));
+        match door {
+            Some(door) => self.refused.join(door, pair.0, due),
+            None => _ = self.resting.insert((due, pair)),
+        }
     }
 
     fn forget(&mut self, pair: &Pair) {
-        self.flows.remove(pair);
-        self.unstick(pair);
+        let since = self.flows.remove(pair).and_then(|flow| flow.failing_since);
+        self.unstick(pair, since);
     }
 
-    fn unstick(&mut self, (source, target): &Pair) {
+    fn find_stuck(&mut self, now: Millis) {
+        while self.failing.first().is_some_and(|(since, _)| now >= since + STUCK_AFTER) {
+            let (_, (source, target)) = self.failing.pop_first().expect("it was just seen");
+            self.stuck.entry(source).or_default().insert(target);
+        }
+    }
+
+    fn unstick(&mut self, pair @ (source, target): &Pair, failing_since: Option<Millis>) {
+        let Some(since) = failing_since else { return };
+        self.failing.remove(&(since, pair.clone()));
         if self.stuck.get_mut(source).is_some_and(|targets| targets.remove(target) && targets.is_empty()) {
             self.stuck.remove(source);
         }
@@ -151,6 +185,7 @@ impl Drain {
     fn has_backlog(&self, now: Millis) -> bool {
         !self.ready.is_empty()
             || self.resting.first().is_some_and(|(due, _)| *due <= now)
+            || self.refused.is_due(now)
             || self.unlisted.first_due(now).is_some()
     }
 
@@ -188,10 +223,12 @@ impl Shard {
         let (mut leaving, mut weights) = (std::mem::take(&mut self.drain.fresh), HashMap::default());
         leaving.retain(|delivery| {
             let destination = courier.destination(&delivery.target);
-            let weight = weights.entry(destination).or_default();
-            let has_room = courier.has_room(destination, *weight);
-            *weight += delivery.weight();
-            if !has_room {
+            let (weight, own): (&mut Weight, _) =
+                (weights.entry(destination).or_default(), Weight::of(delivery));
+            let has_room = courier.has_room(destination, *weight, own.is_light());
+            if has_room {
+                weight.add(own);
+            } else {
                 mark!("effects find no room on their way to a shard");
                 self.drain.land((delivery.source.clone(), delivery.target.clone()), true, None);
             }
@@ -201,10 +238,16 @@ impl Shard {
     }
 
     pub fn on_acknowledged(&mut self, now: Millis, delivery: Delivery, acknowledgement: Acknowledgement) {
-        let Delivery { source, target, after, rows } = delivery;
-        let pair = (source, target);
+        let Delivery { after, rows, .. } = &delivery;
+        let pair = (delivery.source.clone(), delivery.target.clone());
         let flow = self.drain.flow(&pair);
         let has_effects = rows.last().is_some_and(|row| !row.place.is_filler());
+        let is_full = |mark: &Mark| mark.head() == *after;
+        let is_let_in = match &acknowledgement {
+            Acknowledgement::Short(mark) => !is_full(mark),
+            other => *other == Acknowledgement::Taken,
+        };
+        let reopened = (is_let_in && flow.failures > 0).then(|| Door::of(&delivery)).flatten();
         match acknowledgement {
             Acknowledgement::Taken if !has_effects => self.drain.land(pair, true, Some(now)),
             Acknowledgement::Taken => {
@@ -217,14 +260,25 @@ impl Shard {
             }
             Acknowledgement::Short(mark) => {
                 mark!("a target takes less than it was sent");
-                let is_full = mark.head() == after || mark.is_lost() || !has_effects;
+                let door = Door::of(&delivery).filter(|_| is_full(&mark));
+                let has_failed = is_full(&mark) || mark.is_lost() || !has_effects;
                 flow.mark = Some(mark);
-                self.drain.land(pair, true, is_full.then_some(now));
+                self.drain.land_at(door, pair, true, has_failed.then_some(now));
             }
             Acknowledgement::Elsewhere | Acknowledgement::Failed => {
                 mark!("a delivery gets nowhere");
-                self.drain.land(pair, true, Some(now));
+                self.drain.land_at(Door::of(&delivery), pair, true, Some(now));
             }
+            // It is still failing until the row is taken.
+            Acknowledgement::Welcome => {
+                mark!("a knock is answered");
+                (flow.under_way, flow.is_welcome) = (0, true);
+                self.drain.resting.insert((0, pair));
+            }
+        }
+        if let Some(door) = reopened {
+            let Drain { resting, refused, .. } = &mut self.drain;
+            resting.extend(refused.followers(&door, now).map(|pair| (0, pair)));
         }
     }
 
@@ -240,6 +294,13 @@ impl Shard {
         let (hash, last) = (target.space_hash(), rows.last().map(|row| row.place));
         if !self.range.contains(hash) || !self.config.lane.has(hash) {
             return Acknowledgement::Elsewhere;
+        }
+        if let [OutboxRow { parcel: Parcel::Knock(program), .. }] = &rows[..] {
+            let hear = |edit: &mut Edit<'_>| edit.inbox().hear_knock(&source, after, program.as_ref());
+            return match self.bring_events(context, &target, hear) {
+                Some(refusal) => refusal.map_or(Acknowledgement::Welcome, Acknowledgement::Short),
+                None => self.fail_delivery(context, &source, &target),
+            };
         }
         if let Err(problem) = self.welcome_letters(context, (&source, &target), &rows) {
             report(context, &target, problem);
@@ -259,14 +320,12 @@ impl Shard {
         match mark {
             Some(mark) if last.is_some_and(|last| mark.covers(last)) => Acknowledgement::Taken,
             Some(mark) => Acknowledgement::Short(mark),
-            None => {
-                self.check_mark(context, &source, &target);
-                Acknowledgement::Failed
-            }
+            None => self.fail_delivery(context, &source, &target),
         }
     }
 
-    fn check_mark(&mut self, context: &mut Context<'_>, source: &Name, target: &Name) {
+    /// The reason may be that the mark cannot be read.
+    fn fail_delivery(&mut self, context: &mut Context<'_>, source: &Name, target: &Name) -> Acknowledgement {
         let records = || format!("the record of effects from {source:?}").into();
         let is_read =
             self.read_outbox(context, target, records, |edit| edit.inbox().mark_of(source)).is_some();
@@ -277,5 +336,6 @@ impl Shard {
                 Ok(())
             });
         }
+        Acknowledgement::Failed
     }
 }
