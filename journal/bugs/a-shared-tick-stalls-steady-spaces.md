@@ -1,9 +1,17 @@
 # A shared tick stalls steady spaces
 
-**Open.** No fix was tried.
-
 **Found by** a tester of the system's limits, in 0.6.0. 3,000 spaces on one lane ticked together, at 10 ms each. Eight steady spaces had up to a third of their posts refused, and waited 7.5 s. With a handler of a few milliseconds, one waited 18 s. It showed in both runs, and not with the ticks spread over a minute. One broadcast stalled them too, and cost separate executors 2,980 leases.
 
-**Cause,** from reading. Admission prices a timer at 40 µs if its space has no account, and accounts last 60 s. So it fires far more than the lane has spare time for. The executor takes a newly opened space for quick, and `Rota::wake` owes it stints that count 50 µs and take 2 ms.
+**Causes.**
 
-**Test.** `known_issue_a_tick_that_many_spaces_share_…`. 500 spaces with handlers of 10 ms put 4.9 s of work on the lane at once, against at most 250 ms when spread. It has the real shard and admission, and stands in for the executor. So it shows the first cause, and neither the rota's part nor the refusals.
+- A tick has no hops, so admission took it for a client's post. Ticks filled the clients' window, and what they cost was never learned as a timer's cost.
+- A timer of a space without a history was priced at 40 µs, so far more fired than the lane had spare time for.
+- The executor takes a space that it knows nothing about for quick. It owed each two stints of 50 µs, which took 2 ms, and a round does not end before its debts are paid.
+
+**Fix.** Ticks count as timers. A timer that wakes its space is charged what such timers have lately taken. Due timers fire from both ends of the agenda. In the executor, only eight of the spaces that one broadcast or the clock has woken are in the rota at a time. See [no work is free](../no-work-is-free.md#crowds).
+
+In the tester's case the steady spaces waited up to 7,103 ms, with 17 refusals. They now wait up to 47 ms, with none.
+
+**Cost.** A shared tick takes longer while the lane has clients, since it now keeps to the level for background work.
+
+**Tests.** `a_tick_that_many_spaces_share_fires_as_fast_as_it_runs_…`, `steady_spaces_do_not_wait_for_a_crowd`.

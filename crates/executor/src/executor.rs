@@ -66,15 +66,21 @@ struct Visit {
 }
 
 impl Slot {
-    fn may_go_on(&self, visit: &Visit) -> bool {
+    fn may_go_on(&self, rota: &Rota, visit: &Visit) -> bool {
         visit.has_work
             && visit.stints > 0
             && !visit.time.is_zero()
-            && self.space.demand(self.appetite).is_quick()
+            && rota.lets_pass(self.space.demand(self.appetite))
     }
 
-    fn take_stints<R: Runner>(&mut self, cx: &mut Context, engine: &mut Engine<R>, visit: &mut Visit) {
-        while self.may_go_on(visit) {
+    fn take_stints<R: Runner>(
+        &mut self,
+        cx: &mut Context,
+        engine: &mut Engine<R>,
+        rota: &Rota,
+        visit: &mut Visit,
+    ) {
+        while self.may_go_on(rota, visit) {
             let (left, runs_took) = self.take_stint(cx, engine);
             (visit.has_work, visit.time) = (left != Left::Nothing, visit.time.saturating_sub(runs_took));
             if left == Left::Wave {
@@ -161,12 +167,13 @@ impl<R: Runner> Executor<R> {
                 let deadline = now.mono.saturating_add(patience);
                 let asker = Asker::Client(from, call);
                 let query = Query { asker, min_seq: holder.seq, selection, deadline };
-                self.wake(id, |space, cx| space.on_query(cx, query));
+                self.wake_for_client(id, |space, cx| space.on_query(cx, query));
             }
             Message::Order { id: call, order } => {
                 match self.leased(&order.space, order.holder.boot, order.holder.epoch) {
                     Some(id) => {
-                        self.wake(id, |space, cx| space.on_order(cx, from, call, Arc::unwrap_or_clone(order)))
+                        let order = Arc::unwrap_or_clone(order);
+                        self.wake_for_client(id, |space, cx| space.on_order(cx, from, call, order))
                     }
                     None => self.cx.reply(from, call, Err(Refusal::Elsewhere(None))),
                 }
@@ -209,17 +216,20 @@ impl<R: Runner> Executor<R> {
             slot.space.trade(&mut self.spares[visits.len()], Trade::Borrow);
             slot.space.on_feed(&mut self.cx, feed);
             let mut visit = Visit { id, stints, time: RUNS_PER_ITEM * stints, has_work: true };
-            slot.take_stints(&mut self.cx, &mut self.engine, &mut visit);
+            slot.take_stints(&mut self.cx, &mut self.engine, &self.rota, &mut visit);
             visits.push(visit);
         }
         self.cx.puts_waves_off = false;
         for (at, mut visit) in visits.drain(..).enumerate() {
             let Some(slot) = self.slots.get_mut(visit.id) else { continue };
             trail::follow(slot.space.name());
-            let may_go_on = slot.may_go_on(&visit);
+            let may_go_on = slot.may_go_on(&self.rota, &visit);
             visit.has_work &= slot.space.cut_put_off_wave(&mut self.cx, may_go_on) != Some(Left::Nothing);
-            slot.take_stints(&mut self.cx, &mut self.engine, &mut visit);
-            if visit.has_work && !std::mem::replace(&mut slot.in_rota, true) {
+            slot.take_stints(&mut self.cx, &mut self.engine, &self.rota, &mut visit);
+            if slot.in_rota {
+                self.rota.wake_again(visit.id, || slot.space.demand(slot.appetite), now.mono);
+            } else if visit.has_work {
+                slot.in_rota = true;
                 self.rota.join(visit.id, slot.space.demand(slot.appetite), now.mono);
             }
             self.account_with(visit.id, at);
@@ -320,13 +330,14 @@ impl<R: Runner> Executor<R> {
         if let Some(wait) = self.cx.waits.tick(now.mono) {
             self.cx.stats.queue_wait = wait;
         }
+        self.rota.tick(now.mono);
         self.short_evictions = 0;
     }
 
     /// Does a bounded amount of work for the space that is next in the rota. False if there was nothing to do.
     pub fn work(&mut self, now: Now) -> bool {
         self.cx.set_time(now);
-        let Some(id) = self.rota.next() else { return self.cx.litter.pop().is_some() };
+        let Some(id) = self.rota.next(now.mono) else { return self.cx.litter.pop().is_some() };
         if let Some(slot) = self.slots.get_mut(id) {
             trail::follow(slot.space.name());
             slot.space.trade(&mut self.spares[0], Trade::Borrow);
@@ -473,13 +484,23 @@ impl<R: Runner> Executor<R> {
         }
     }
 
+    fn wake_for_client(&mut self, id: SpaceId, tell: impl FnOnce(&mut Space, &mut Context)) {
+        self.wake(id, |space, cx| {
+            space.note_client();
+            tell(space, cx);
+        });
+    }
+
     /// Tells a space something, and gives it a stint.
     fn wake(&mut self, id: SpaceId, tell: impl FnOnce(&mut Space, &mut Context)) {
         let Some(slot) = self.slots.get_mut(id) else { return };
         trail::follow(slot.space.name());
         slot.space.trade(&mut self.spares[0], Trade::Borrow);
         tell(&mut slot.space, &mut self.cx);
-        if !std::mem::replace(&mut slot.in_rota, true) {
+        if slot.in_rota {
+            self.rota.wake_again(id, || slot.space.demand(slot.appetite), self.cx.now);
+        } else if slot.space.view().is_open() {
+            slot.in_rota = true;
             self.rota.wake(id, slot.space.demand(slot.appetite), self.cx.now);
         }
         self.account(id);

@@ -118,6 +118,10 @@ impl Scheduler {
             (Some(now), Some(JobId(self.jobs.last_id())), Duration::ZERO);
     }
 
+    pub fn has_preempted(&self) -> bool {
+        !self.preempted.is_empty()
+    }
+
     /// The preempted runs that are not of long handlers.
     pub fn others_preempted(&self) -> impl Iterator<Item = JobId> + Clone {
         self.preempted.iter().copied().filter(|id| !self.runs_long(*id))

@@ -18,6 +18,7 @@ use crate::buffers::Trade;
 use crate::cache::JobId;
 use crate::context::Context;
 use crate::loader::Want;
+use crate::rota::Origin;
 use crate::size::{KIB, MIB, Size, capacity_for};
 
 const LINE_BYTES: usize = MIB;
@@ -100,6 +101,10 @@ pub struct Queue {
     queued: usize,
     /// Lines that have a job.
     pub busy: usize,
+    /// Of the newest event that has one.
+    origin: Option<Origin>,
+    /// A client has posted, written or asked, and may be waiting. It does not wait for a crowd.
+    pub has_client: bool,
 }
 
 /// The time, and whether memory is too short to keep many events that are not next in their line.
@@ -142,6 +147,10 @@ impl Queue {
     pub fn is_behind(&self, program: &Name, events: u64) -> bool {
         let length = |line: &ProgramLine| line.waiting.len() as u64;
         ahead(self.lines.get(program).map_or(0, length), self.lines.values().map(length)) >= events
+    }
+
+    pub fn origin(&self) -> Option<Origin> {
+        self.origin.filter(|_| !self.has_client && !self.lines.is_empty())
     }
 
     pub fn has_startable(&self) -> bool {
@@ -188,6 +197,10 @@ impl Queue {
         }
         self.known_through = event.seq;
         self.queued += 1;
+        match Origin::of(&event) {
+            None => self.has_client = true,
+            origin => self.origin = origin,
+        }
         let line = self.lines.entry(event.program.clone()).or_default();
         line.waiting.push_back(Queued { seq: event.seq, arrived: line.moment(arrival.now), event: None });
         let is_next = line.waiting.len() == 1 && line.job.is_none();

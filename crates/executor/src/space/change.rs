@@ -12,6 +12,7 @@ use crate::scheduler::shields::Cause;
 
 impl Space {
     pub(super) fn apply_change(&mut self, cx: &mut Context, change: Change) {
+        self.note_client();
         let is_paced = change.programs.is_empty() && !change.skips_triggers;
         if is_paced {
             self.graph.begin_pacing(&self.view);

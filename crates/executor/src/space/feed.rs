@@ -16,6 +16,7 @@ use crate::scheduler::queue::arrival;
 impl Space {
     pub fn on_feed(&mut self, cx: &mut Context, feed: Feed) {
         self.is_at_wave = false;
+        self.forget_client_if_served();
         if !feed.items.is_empty() {
             self.last_active = cx.now;
         }

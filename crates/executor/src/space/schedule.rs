@@ -81,11 +81,29 @@ impl Space {
 
     /// A backlog of its own making does not count.
     pub fn demand(&self, appetite: Appetite) -> Demand {
+        let (origin, has_jobs) = (self.scheduler.queue.origin(), self.scheduler.job_count() > 0);
+        let demand =
+            Demand { appetite, backlog: 0, origin, has_jobs, is_midway: self.scheduler.has_preempted() };
         if self.scheduler.has_long_run() {
-            return Demand { appetite: Appetite(appetite.0.max(SLICE)), backlog: 0 };
+            return Demand { appetite: Appetite(appetite.0.max(SLICE)), ..demand };
         }
         let unfinished = self.scheduler.queue.len() + self.journal.open().len();
-        Demand { appetite, backlog: if self.scheduler.is_yielding() { 0 } else { unfinished } }
+        Demand { backlog: if self.scheduler.is_yielding() { 0 } else { unfinished }, ..demand }
+    }
+
+    pub fn note_client(&mut self) {
+        self.scheduler.queue.has_client = true;
+    }
+
+    pub(super) fn forget_client_if_served(&mut self) {
+        let Self { scheduler, journal, graph, .. } = self;
+        if scheduler.is_idle()
+            && scheduler.client_reads == 0
+            && journal.open().is_empty()
+            && graph.is_at_rest()
+        {
+            scheduler.queue.has_client = false;
+        }
     }
 
     fn step<R: Runner>(&mut self, cx: &mut Context, engine: &mut Engine<R>) -> Progress {

@@ -4,6 +4,7 @@
 //! result, write, derived value, read, `onChange` of a derived value and effect against that.
 
 mod conflicts;
+mod crowds;
 mod derived;
 mod fairness;
 mod followers;

@@ -41,6 +41,8 @@ const STOPPED: f32 = 20.0;
 /// Within about `MEMORY`, so many excess calls may be chance. Fewer have an advantage in proportion, up to this.
 const BY_CHANCE: f32 = 12.0;
 const MOST_ADVANTAGE: f32 = 6.0;
+/// A space whose timers have not fired for this long may well be woken by one. What that has cost others fades over as long.
+const ASLEEP_AFTER: Millis = 1_000;
 const MINUTE: f32 = 60_000.0;
 const FORGET_AFTER: Millis = 60_000;
 
@@ -63,6 +65,9 @@ pub struct Account {
     is_measured: bool,
     /// Of an event that no client waits for.
     pub timer_cost: Micros,
+    fired_at: Option<Millis>,
+    /// The timers that have woken it, and what they were charged, until a wave tells what they took.
+    woken_by: Option<(u64, Micros)>,
     /// How many excess calls it has lately made, and when the last.
     exceeded: Option<(f32, Millis)>,
     pub held: Held,
@@ -124,6 +129,8 @@ pub struct Accounts {
     is_calm: bool,
     /// Of all spaces' runs. A new space starts with it.
     run_cost: Micros,
+    /// What such timers have lately taken beyond their spaces' estimates, and when that was last measured.
+    waking_cost: (Micros, Millis),
     pub unfinished: u64,
     sweep_at: Millis,
 }
@@ -205,6 +212,23 @@ impl Accounts {
         }
     }
 
+    fn waking_cost(&self) -> Micros {
+        let (cost, measured_at) = self.waking_cost;
+        cost >> (self.now.saturating_sub(measured_at) / ASLEEP_AFTER).min(63)
+    }
+
+    /// What to charge for timers that fire. A space's own past says little of a rare one, but many often have the same.
+    pub fn on_timers(&mut self, space: &Name, count: u64) -> Micros {
+        let (now, waking_cost) = (self.now, self.waking_cost());
+        let account = self.of(space);
+        let cost = count * account.timer_cost;
+        if count == 0 || account.fired_at.replace(now).is_some_and(|at| now < at + ASLEEP_AFTER) {
+            return VISIT_COST + cost;
+        }
+        account.woken_by = Some((count, cost));
+        VISIT_COST + cost + waking_cost
+    }
+
     pub fn on_edit(&mut self, space: &Name, edit: Finished, pending: u64) -> &mut Account {
         let spent = Micros::from(edit.effort.micros) + EVENT_COST * edit.consequences;
         let run_cost = spent.checked_div(edit.events);
@@ -225,10 +249,14 @@ impl Accounts {
             };
             account.event_cost = toward(old, EVENT_COST + cost, inertia);
         }
+        account.unfinished = unfinished;
         if let Some(cost) = run_cost.filter(|_| edit.longest_wait.is_none() && edit.of_clients == 0) {
             account.timer_cost = toward(account.timer_cost, EVENT_COST + cost, 2);
+            if let Some((count, charged)) = account.woken_by.take() {
+                let more = (count * (EVENT_COST + cost)).saturating_sub(charged);
+                self.waking_cost = (toward(self.waking_cost(), more, 4), self.now);
+            }
         }
-        account.unfinished = unfinished;
-        account
+        self.of(space)
     }
 }

@@ -408,7 +408,7 @@ impl Admission {
     }
 
     pub(crate) fn on_timers(&mut self, space: &Name, count: usize) {
-        self.spare.spend(accounts::VISIT_COST + count as Micros * self.accounts.of(space).timer_cost);
+        self.spare.spend(self.accounts.on_timers(space, count as u64));
     }
 
     /// A space has been looked at, and perhaps moved to another release.

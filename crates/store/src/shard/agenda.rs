@@ -26,6 +26,11 @@ impl Agenda {
         self.in_order.iter()
     }
 
+    pub fn last_due(&self, now: u64) -> Option<Name> {
+        let beyond = (now + 1, self.first_due(now)?);
+        self.in_order.range(..beyond).rfind(|(due, _)| *due <= now).map(|(_, space)| space.clone())
+    }
+
     pub fn first_due(&self, now: u64) -> Option<Name> {
         self.in_order.first().filter(|(due, _)| *due <= now).map(|(_, space)| space.clone())
     }

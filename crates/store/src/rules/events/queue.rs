@@ -64,7 +64,9 @@ pub(super) fn stand_in(space: &Name, seq: Seq) -> Event {
 
 /// A post, or a trigger that is no further from a client than that of a direct write.
 fn is_a_clients(event: &Event) -> bool {
-    event.hops.sends == 0 && !event.hops.is_far() && event.source != Source::Timers
+    event.hops.sends == 0
+        && !event.hops.is_far()
+        && !matches!(event.source, Source::Timers | Source::Schedule)
 }
 
 pub(in crate::rules) fn is_stand_in(event: &Event) -> bool {

@@ -156,7 +156,7 @@ impl Edit<'_, part::Waves> {
         let nearer = handled.nearer_cause.map(|hops| Box::new(Event { hops, ..event.clone() }));
         let event = nearer.as_deref().unwrap_or(event);
         self.runs.events += 1;
-        let is_a_sign = !event.hops.is_far() && !handled.was_parked;
+        let is_a_sign = !event.hops.is_far() && event.source != Source::Schedule && !handled.was_parked;
         let wait = is_a_sign.then(|| self.setting.now.wall.saturating_sub(event.accepted_at));
         self.runs.longest_wait = wait.max(self.runs.longest_wait);
         if let (Source::Timers, EventId::Local { seq: marker, .. }) = (&event.source, &event.id) {

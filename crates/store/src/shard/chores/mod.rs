@@ -31,6 +31,7 @@ pub(super) struct Chores {
     /// These two go by the wall clock.
     timers: Agenda,
     usage_expiries: Agenda,
+    newest_timer_is_next: bool,
     held_timers: HeldTimers,
     /// By the age clock.
     sweeps: Agenda,
@@ -53,6 +54,7 @@ impl Chores {
         Self {
             timers: Agenda::default(),
             usage_expiries: Agenda::default(),
+            newest_timer_is_next: false,
             held_timers: HeldTimers::new(now),
             sweeps: Agenda::default(),
             sweeping: None,

@@ -1,8 +1,8 @@
 //! Fires the timers and ticks that are due, in the lane's spare time.
 
-use tidewell_model::{Millis, Name, Now, mark};
+use tidewell_model::{Millis, Name, Now, UnixMs, mark};
 
-use super::RETRY_AFTER;
+use super::{Chores, RETRY_AFTER};
 use crate::Context;
 use crate::problem::Result;
 use crate::rules::{BYTES_PER_TIMER_STEP, Edit};
@@ -20,16 +20,23 @@ impl Shard {
         let Some(now) = context.now.stamp().map(|_| context.now.floor()) else { return };
         // Each has one turn, since a second batch would have to wait behind a marker.
         let mut unfinished = Vec::new();
-        while let Some(space) = self.chores.timers.first_due(now) {
+        while let Some(space) = self.next_with_due_timers(now) {
             let fired =
                 self.in_spare_time(context, &space, |edit, budget| edit.schedules().fire_due(now, budget));
             let Some(fired) = fired else { break };
+            self.chores.newest_timer_is_next ^= true;
             let next = fired.unwrap_or(Some(now + RETRY_AFTER));
             self.chores.timers.set(&space, next.filter(|&next| next > now));
             unfinished.extend(next.is_some_and(|next| next <= now).then_some(space));
         }
         // They go behind the others that are due.
         unfinished.iter().for_each(|space| self.chores.timers.set(space, Some(now)));
+    }
+
+    /// The newest takes turns with the oldest, so that none waits for all of a tick that thousands of others share.
+    fn next_with_due_timers(&self, now: UnixMs) -> Option<Name> {
+        let Chores { timers, newest_timer_is_next, .. } = &self.chores;
+        if *newest_timer_is_next { timers.last_due(now) } else { timers.first_due(now) }
     }
 
     /// Runs a rule that fires as many timers as its budget allows, unless admission has no time or room for any.

@@ -9,13 +9,19 @@
 //!
 //! Whatever wakes a quick space also earns the line time for it, which is *owed* even if the round is late. So a thread
 //! cannot take in work without finishing about as much.
+//!
+//! Many spaces that one cause has woken wait in `crowds`. They get what the others leave, and are owed a share of the time.
+
+mod crowds;
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use tidewell_model::Millis;
+use tidewell_model::{Millis, mark};
 
+use self::crowds::Crowds;
+pub use self::crowds::Origin;
 use crate::ids::SpaceId;
 
 /// A space is set back by one pass for each such time that a stint of its takes.
@@ -29,6 +35,10 @@ const LONGEST_BACKLOG: usize = 256;
 const MOST_SURPRISE: Duration = Duration::from_micros(500);
 /// What a stint counts for at least, since only its runs are timed.
 const SHORTEST_STINT: Duration = Duration::from_micros(50);
+/// Of each millisecond, for slow crowds and for quick ones. These are soon done, and may be what clients' events lead to.
+const OWED_TO_CROWDS: [Duration; 2] = [Duration::from_micros(125), Duration::from_micros(500)];
+/// A longer round counts as this.
+const LONGEST_ROUND: Millis = 20;
 
 /// How long a space's runs have lately taken in one stint.
 #[derive(Clone, Copy, Default)]
@@ -48,6 +58,11 @@ pub struct Demand {
     pub appetite: Appetite,
     /// Its events that have yet to start, or wait for their derived values, if they are to count.
     pub backlog: usize,
+    /// Of its events, unless a client waits for the space.
+    pub origin: Option<Origin>,
+    pub has_jobs: bool,
+    /// It has a preempted run, whose memory others may be waiting for.
+    pub is_midway: bool,
 }
 
 impl Demand {
@@ -64,6 +79,7 @@ struct Stint {
     length: Duration,
     backlog: u32,
     since: Millis,
+    origin: Option<Origin>,
 }
 
 #[derive(Default)]
@@ -77,18 +93,47 @@ pub struct Rota {
     /// Which space has the thread, and since when.
     present: (SpaceId, Duration),
     owed: Duration,
+    crowds: Crowds,
+    /// The crowd whose place the present stint has, and what its runs took.
+    vacated: Option<(Origin, Duration)>,
+    ticked_at: Millis,
 }
 
 impl Rota {
     /// For a space that has been told something. An event may need one stint to run, and one for its wave.
     pub fn wake(&mut self, space: SpaceId, demand: Demand, now: Millis) {
+        if !self.crowds.enter(space, demand, demand.has_jobs, now) {
+            return mark!("a space waits in a crowd");
+        }
         if demand.is_quick() {
             self.owed += demand.appetite.0.max(SHORTEST_STINT) * if demand.backlog > 0 { 2 } else { 1 };
         }
-        self.join(space, demand, now);
+        self.line_up(space, demand, now);
     }
 
-    pub fn join(&mut self, space: SpaceId, Demand { appetite, backlog }: Demand, now: Millis) {
+    /// The same for one that is waiting already. It leaves its crowd if its work has another origin by now.
+    pub fn wake_again(&mut self, space: SpaceId, demand: impl FnOnce() -> Demand, now: Millis) {
+        if self.crowds.has(space) {
+            let demand = demand();
+            if self.crowds.leave_unless(space, demand.origin) {
+                self.wake(space, demand, now);
+            }
+        }
+    }
+
+    /// For a space that has work left.
+    pub fn join(&mut self, space: SpaceId, demand: Demand, now: Millis) {
+        if self.crowds.enter(space, demand, true, now) {
+            self.line_up(space, demand, now);
+        }
+    }
+
+    /// Whether the space may work ahead of the line.
+    pub fn lets_pass(&self, demand: Demand) -> bool {
+        demand.is_quick() && self.crowds.has_place_for(demand.origin)
+    }
+
+    fn line_up(&mut self, space: SpaceId, Demand { appetite, backlog, origin, .. }: Demand, now: Millis) {
         let (length, backlog) =
             (appetite.0.max(SHORTEST_STINT), backlog.saturating_sub(1).min(LONGEST_BACKLOG) as u32);
         (self.pass, self.backlog) = (self.pass + length, self.backlog + backlog);
@@ -98,10 +143,16 @@ impl Rota {
         let passes = length.min(LONG_STINT).div_duration_f64(STINT_PER_PASS)
             + length.saturating_sub(LONG_STINT).div_duration_f64(mean.max(STINT_PER_PASS));
         let due = (!stays).then(|| self.clock + self.pass.mul_f64(passes));
-        self.line.push(Reverse(Stint { due, space, length, backlog, since: now }));
+        self.line.push(Reverse(Stint { due, space, length, backlog, since: now, origin }));
     }
 
-    pub fn next(&mut self) -> Option<SpaceId> {
+    pub fn next(&mut self, now: Millis) -> Option<SpaceId> {
+        if let Some((origin, runs_took)) = self.vacated.take() {
+            self.crowds.after_stint(origin, runs_took);
+            while let Some((space, demand)) = self.crowds.next_of(origin, now) {
+                self.line_up(space, demand, now);
+            }
+        }
         let Some(Reverse(stint)) = self.line.pop() else {
             self.owed = Duration::ZERO;
             return None;
@@ -112,11 +163,20 @@ impl Rota {
         if stint.due.is_some() {
             self.present = (stint.space, self.clock);
         }
+        self.vacated = stint.origin.map(|origin| (origin, Duration::ZERO));
         Some(stint.space)
     }
 
     pub fn charge(&mut self, runs_took: Duration) {
         self.clock += runs_took.max(SHORTEST_STINT);
+        self.vacated.iter_mut().for_each(|(_, took)| *took = runs_took);
+    }
+
+    pub fn tick(&mut self, now: Millis) {
+        let passed = now.saturating_sub(std::mem::replace(&mut self.ticked_at, now)).min(LONGEST_ROUND);
+        if let Some(are_quick) = self.crowds.are_quick() {
+            self.owed += OWED_TO_CROWDS[usize::from(are_quick)] * passed as u32;
+        }
     }
 
     pub fn is_owed_time(&self) -> bool {
@@ -141,7 +201,7 @@ mod tests {
     const SPAN: u64 = 10_000_000;
 
     fn demand(stint: u64, backlog: usize) -> Demand {
-        Demand { appetite: Appetite(Duration::from_micros(stint)), backlog }
+        Demand { appetite: Appetite(Duration::from_micros(stint)), backlog, ..Demand::default() }
     }
 
     /// Runs spaces that always want more, with these stints and backlogs, while other spaces get one event each, `gap` apart,
@@ -156,7 +216,7 @@ mod tests {
                 arrivals.insert(next_arrival, next_arrival);
                 next_arrival += gap;
             }
-            let space = rota.next().unwrap();
+            let space = rota.next(0).unwrap();
             let (stint, backlog) = hungry.get(space as usize).copied().unwrap_or((EVENT, 0));
             now += stint;
             rota.charge(Duration::from_micros(stint));
