@@ -135,3 +135,32 @@ def test_a_follower_gets_its_cursor_from_now_at_once_or_an_error(cluster, connec
         away = connect(None, f"http://127.0.0.1:{deaf.getsockname()[1]}", timeout=0.2)
         with pytest.raises(UnavailableError):
             next(away.changes("all", after="now"))
+
+
+def test_a_watch_works_behind_a_proxy_that_holds_streams_back(cluster, connect):
+    space, ended = cluster.space(), threading.Event()
+
+    class Gatherer(BaseHTTPRequestHandler):
+        def do_POST(self):
+            body = self.rfile.read(int(self.headers["content-length"]))
+            if "once=true" not in self.path:
+                ended.wait()
+                return
+            answer = urllib3.request(
+                "POST", cluster.urls[0] + self.path, body=body, headers=dict(self.headers), timeout=60
+            )
+            self.send_response(answer.status)
+            self.end_headers()
+            self.wfile.write(answer.data)
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Gatherer) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        watcher = connect(space, f"http://127.0.0.1:{proxy.server_port}", token=cluster.user_token(space))
+        try:
+            with closing(watcher.watch(ids=["a"])) as states:
+                assert "a" not in next(states).docs
+                connect(space).put("a", 1)
+                assert "a" in next(states).docs
+        finally:
+            ended.set()
+            proxy.shutdown()

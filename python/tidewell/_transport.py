@@ -5,7 +5,7 @@ import time
 from collections import OrderedDict
 from collections.abc import AsyncGenerator, Mapping, Sequence
 from contextlib import aclosing
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 from ._answers import UnreadableError, body_of, updates_in
@@ -23,6 +23,8 @@ FIRST_PAUSE, LONGEST_PAUSE, OVERLOAD_PAUSE = 0.02, 1.0, 1.0
 # One node may be wrong about the time, and a token may have just expired.
 REFUSALS_OF_A_TOKEN = 2
 MOST_OPEN_KEYS = 100_000
+# A proxy may hold streams back. A URL whose stream gave nothing is polled so often, for so long.
+POLL_PAUSE, POLL_FOR = 1.0, 300.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -122,17 +124,19 @@ class Transport:
     ) -> AsyncGenerator[dict[str, Any], None]:
         """A watch's updates. It connects again for as long as it takes, and then begins with a reset."""
         message = {"id": 1, "watch": watch} | ({} if tenant is None else {"tenant": tenant})
-        request = Request("POST", "/v1/watch", "seq", encode([message]))
+        stream = Request("POST", "/v1/watch", "seq", encode([message]))
+        poll, polled_until = replace(stream, path="/v1/watch?once=true"), dict[str, float]()
         terms, url, failures, refusals = self.patient_terms(), self._nodes.current, 0, 0
         # What no other node can mend has `timeout` to pass.
         give_up_at = None
         while True:
             token = await self.token_for(terms)
-            attempt = self._build(url, request, token, LOST_AFTER)
+            is_poll, has_heard = time.monotonic() < polled_until.get(url, 0), False
+            attempt = self._build(url, poll if is_poll else stream, token, LOST_AFTER)
             try:
                 async with aclosing(updates_in(url, self.io.stream(attempt))) as updates:
                     async for update in updates:
-                        failures, refusals, give_up_at = 0, 0, None
+                        failures, refusals, give_up_at, has_heard = 0, 0, None, True
                         yield update
             except UnreadableError as error:
                 give_up_at = give_up_at or time.monotonic() + self._timeout
@@ -141,6 +145,11 @@ class Transport:
                 self._nodes.leave(url)
                 cause: Exception = error
             except NoAnswerError as error:
+                if is_poll and has_heard:
+                    await self.io.sleep(POLL_PAUSE)
+                    continue
+                if error.is_silence and not has_heard:
+                    polled_until[url] = 0 if is_poll else time.monotonic() + POLL_FOR
                 self._nodes.leave(url)
                 cause = error
             except RequestError as error:

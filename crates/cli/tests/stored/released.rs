@@ -78,3 +78,22 @@ async fn a_backup_with_releases_of_format_6_restores_whole() {
     run(&cluster, &["restore", "--from", dir.path().join("backup").to_str().unwrap()]);
     check_all_is_there(&cluster).await;
 }
+
+#[tokio::test]
+async fn a_space_from_after_finalizing_is_refused_before_anything_of_an_earlier_cluster_changes() {
+    let [later, earlier] = [ARCHIVE; 2].map(unpack);
+    let (cluster, backup) = (start(Some(&later)), later.path().join("later"));
+    let backup = backup.to_str().unwrap();
+    run(&cluster, &["cluster", "finalize"]);
+    run(&cluster, &["programs", "--space", "t-own", "set", "q", "--cpu-ms", "50"]);
+    run(&cluster, &["put", "--space", "t-own", "later", "1"]);
+    run(&cluster, &["backup", "--to", backup]);
+    drop(cluster);
+
+    let cluster = start(Some(&earlier));
+    let mut restore = Command::new(BINARY);
+    restore.args(["restore", "--space", "t-own", "--from", backup, "--dir"]).arg(&cluster.dir);
+    let said = String::from_utf8(restore.output().unwrap().stderr).unwrap();
+    assert!(said.contains("nothing was restored") && said.contains("was saved at version 7"), "{said}");
+    check_all_is_there(&cluster).await;
+}

@@ -51,6 +51,8 @@ struct Outline {
     documents: usize,
     /// Their keys stay out, so that the provider can deliver them again.
     pending_hooks: BTreeSet<Seq>,
+    /// That of its newest row.
+    format: Version,
 }
 
 /// What a restore has not made as it was.
@@ -79,7 +81,7 @@ pub fn restore(
     if !accepts_lost_secrets {
         run.check_rows(setup.secrets.values().cloned().collect()).context(NOTHING)?;
     }
-    run.check_format(setup.of_former_tenants[0].value[0]).context(NOTHING)?;
+    run.check_format(outline.format).context(NOTHING)?;
     run.plan_if_possible().context(NOTHING)?;
     run.inspect().context(NOTHING)?;
     run.settle_tenant(setup.tenant).context(NOTHING)?;
@@ -126,7 +128,9 @@ pub fn restore(
 /// Reads all of the space.
 fn check(source: &mut Source, library: impl FnOnce() -> Result<Source>, space: &Name) -> Result<Outline> {
     let (mut setup, mut documents, mut pending_hooks) = (Vec::new(), 0, BTreeSet::new());
+    let mut format = 0;
     source.read("Checking", |pieces| {
+        format = format.max(newest_format(pieces.iter().flat_map(|piece| &piece.rows)));
         let bulk = contents_of(pieces, |row| setup.push(detached(&row)))?;
         documents += bulk.documents.len();
         pending_hooks.extend(bulk.pending_hooks);
@@ -141,15 +145,19 @@ fn check(source: &mut Source, library: impl FnOnce() -> Result<Source>, space: &
             Ok(())
         })?;
     }
-    let taken_at = &source.taken_at;
+    let (taken_at, format) = (&source.taken_at, format.max(newest_format(&setup)));
     match setup.first().map(Kind::of) {
-        Some(Kind::Space) => Ok(Outline { setup: Contents::of(setup)?, documents, pending_hooks }),
+        Some(Kind::Space) => Ok(Outline { setup: Contents::of(setup)?, documents, pending_hooks, format }),
         Some(Kind::Closed) => {
             bail!("{space:?} was itself being restored at {taken_at}; choose another time with --at")
         }
         // What a deletion has left, or has yet to erase, must not replace the name's next tenant.
         _ => bail!("the backup has no space {space:?}, as of {taken_at}"),
     }
+}
+
+fn newest_format<'a>(rows: impl IntoIterator<Item = &'a StoredRow>) -> Version {
+    rows.into_iter().filter_map(|row| row.value.first().copied()).max().unwrap_or(0)
 }
 
 /// What a batch of rows means by itself. The others are set aside.
