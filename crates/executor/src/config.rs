@@ -1,5 +1,6 @@
 //! What the driver decides for one executor thread.
 
+use tidewell_model::budget::Budget;
 use tidewell_model::{BootId, Millis, limits};
 
 use crate::WatchMemory;
@@ -11,6 +12,8 @@ pub struct Config {
     pub lane: u16,
     /// Bytes for all that can be loaded again. What unfinished work rests on may exceed it.
     pub memory_budget: usize,
+    /// The node's, for what cannot.
+    pub budget: Budget,
     pub watch_memory: WatchMemory,
     /// A space with so many different watched queries runs them on other threads. That takes more CPU, as those have no cache.
     pub topics_for_errands: usize,
@@ -37,6 +40,7 @@ impl Config {
             boot,
             lane,
             memory_budget: 256 << 20,
+            budget: Budget::new(256 << 20),
             watch_memory: WatchMemory::new(128 << 20),
             topics_for_errands: 100,
             misses_for_scouts: 12,

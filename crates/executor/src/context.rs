@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
+use tidewell_model::budget::Bell;
 use tidewell_model::caller::{Call, Caller};
 use tidewell_model::feed::Feed;
 use tidewell_model::message::CallId;
@@ -84,6 +85,8 @@ pub struct Context {
     pub waits: WaitMeter,
     pub portions: Portions,
     pub memory_line: MemoryLine,
+    /// Names the spaces whose claims on the node's budget have been met.
+    pub bell: Bell,
     /// Each batch of loads that is under way has a clone.
     pub batches: Arc<()>,
     pub large_loads: LargeLoads,
@@ -116,6 +119,7 @@ impl Context {
             waits: WaitMeter::default(),
             portions: Portions::default(),
             memory_line: MemoryLine::default(),
+            bell: Bell::default(),
             batches: Arc::default(),
             large_loads: LargeLoads::default(),
             spared_bytes: 0,

@@ -124,6 +124,8 @@ pub struct Executor<R: Runner> {
     floor: Option<(usize, Millis)>,
     /// Spaces have closed since the last tick, and their calls may still be out.
     has_orphans: bool,
+    /// Grants have woken spaces since the last stint.
+    has_new_work: bool,
 }
 
 impl<R: Runner> Executor<R> {
@@ -143,6 +145,7 @@ impl<R: Runner> Executor<R> {
             swept_in_vain: 0,
             floor: None,
             has_orphans: false,
+            has_new_work: false,
         }
     }
 
@@ -337,6 +340,7 @@ impl<R: Runner> Executor<R> {
     /// Does a bounded amount of work for the space that is next in the rota. False if there was nothing to do.
     pub fn work(&mut self, now: Now) -> bool {
         self.cx.set_time(now);
+        self.has_new_work = false;
         let Some(id) = self.rota.next(now.mono) else { return self.cx.litter.pop().is_some() };
         if let Some(slot) = self.slots.get_mut(id) {
             trail::follow(slot.space.name());
@@ -352,6 +356,11 @@ impl<R: Runner> Executor<R> {
         true
     }
 
+    /// Whether a flush has given it work.
+    pub fn has_new_work(&self) -> bool {
+        self.has_new_work
+    }
+
     /// Whether the next stint is due however late the round is.
     pub fn is_owed_time(&self) -> bool {
         self.rota.is_owed_time()
@@ -361,6 +370,7 @@ impl<R: Runner> Executor<R> {
     pub fn flush(&mut self, now: Now) -> impl Iterator<Item = (NodeId, Message)> + '_ {
         self.cx.now = now.mono;
         self.cx.litter.pop();
+        self.hand_out_grants();
         self.evict();
         while let Some((id, batch)) = self.cx.large_loads.next(now.mono) {
             if let Some(slot) = self.slots.get(id) {
@@ -379,7 +389,9 @@ impl<R: Runner> Executor<R> {
 
     /// When a tick next has something to do, if ever.
     pub fn next_tick(&self) -> Option<Millis> {
-        let tidies_up = self.short_evictions > 0 || self.has_orphans && self.cx.caller.in_flight() > 0;
+        let tidies_up = self.short_evictions > 0
+            || self.has_orphans && self.cx.caller.in_flight() > 0
+            || self.cx.bell.has_claims();
         let timer = self.timers.first().map(|&(at, _)| at);
         [
             tidies_up.then_some(self.cx.now),
@@ -491,6 +503,18 @@ impl<R: Runner> Executor<R> {
         });
     }
 
+    fn hand_out_grants(&mut self) {
+        while self.cx.bell.has_claims() {
+            self.cx.config.budget.serve();
+            let spaces = self.cx.bell.take_tokens();
+            if spaces.is_empty() {
+                return;
+            }
+            spaces.into_iter().for_each(|id| self.wake(id, Space::on_grants));
+            self.has_new_work = true;
+        }
+    }
+
     /// Tells a space something, and gives it a stint.
     fn wake(&mut self, id: SpaceId, tell: impl FnOnce(&mut Space, &mut Context)) {
         let Some(slot) = self.slots.get_mut(id) else { return };
@@ -515,6 +539,7 @@ impl<R: Runner> Executor<R> {
     fn account_with(&mut self, id: SpaceId, spare: usize) {
         let slot = self.slots.get_mut(id).expect("the space has just been used");
         slot.space.end_dropped_runs(&mut self.engine);
+        slot.space.give_back_needless_grants();
         slot.space.trade(&mut self.spares[spare], Trade::GiveBack);
         let levels = slot.space.levels();
         levels.replace(std::mem::replace(&mut slot.levels, levels), &mut self.cx);

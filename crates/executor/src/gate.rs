@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use tidewell_model::budget::Grant;
 use tidewell_model::message::CallId;
 use tidewell_model::request::{Docs, Refusal, Request};
 use tidewell_model::subscription::QueryResult;
@@ -14,6 +15,9 @@ use crate::context::{Context, Purpose};
 use crate::ids::TopicId;
 use crate::usage::QueryUsage;
 use crate::view::View;
+
+/// So many small answers may wait without a grant.
+const PETTY_ANSWERS: usize = 8;
 
 pub enum Output {
     Answer { asker: NodeId, call: CallId, docs: Result<Docs, ApiError>, usage: Option<QueryUsage> },
@@ -25,7 +29,7 @@ pub struct Gate {
     /// The leader has been asked about this much.
     asked: Seq,
     /// Each with the seq that it rests on, in rising order.
-    waiting: VecDeque<(Seq, Output)>,
+    waiting: VecDeque<(Seq, Output, Option<Grant>)>,
 }
 
 impl Gate {
@@ -33,12 +37,23 @@ impl Gate {
         self.waiting.is_empty()
     }
 
+    pub fn is_petty(&self, cx: &Context, bytes: usize) -> bool {
+        self.waiting.len() < PETTY_ANSWERS && bytes <= cx.config.budget.petty_bytes() / PETTY_ANSWERS
+    }
+
     /// Gives back what rests on a state that has committed. Anything else waits here.
-    pub fn pass(&mut self, view: &View, cx: &mut Context, seq: Seq, output: Output) -> Option<Output> {
+    pub fn pass(
+        &mut self,
+        view: &View,
+        cx: &mut Context,
+        seq: Seq,
+        output: Output,
+        grant: Option<Grant>,
+    ) -> Option<Output> {
         if seq <= view.committed() {
             return Some(output);
         }
-        self.waiting.insert(self.waiting.partition_point(|(other, _)| *other <= seq), (seq, output));
+        self.waiting.insert(self.waiting.partition_point(|(other, ..)| *other <= seq), (seq, output, grant));
         if self.asked < seq {
             self.ask_if_committed(view, cx, seq);
         }
@@ -47,7 +62,7 @@ impl Gate {
 
     /// The next of those whose state has committed since.
     pub fn take_due(&mut self, view: &View) -> Option<Output> {
-        self.waiting.pop_front_if(|(seq, _)| *seq <= view.committed()).map(|(_, output)| output)
+        self.waiting.pop_front_if(|(seq, ..)| *seq <= view.committed()).map(|(_, output, _)| output)
     }
 
     /// That also asks whether the lease still stands, and lets a new leader see whether commits were lost.
@@ -59,7 +74,7 @@ impl Gate {
 
     /// Sends those who wait back to the store.
     pub fn close(&mut self, cx: &mut Context) {
-        for (_, output) in self.waiting.drain(..) {
+        for (_, output, _) in self.waiting.drain(..) {
             mark!("a lease ends with output at its gate");
             let Output::Answer { asker, call, .. } = output else { continue };
             cx.reply(asker, call, Err(Refusal::Elsewhere(None)));
@@ -68,8 +83,8 @@ impl Gate {
 
     pub fn check_invariants(&self, view: &View) {
         let (Self { asked, waiting }, name) = (self, &view.lease().name);
-        assert!(waiting.iter().is_sorted_by_key(|(seq, _)| seq), "output leaves {name} in order");
+        assert!(waiting.iter().is_sorted_by_key(|(seq, ..)| seq), "output leaves {name} in order");
         let is_awaited = |seq| view.committed() < seq && seq <= *asked;
-        assert!(waiting.iter().all(|(seq, _)| is_awaited(*seq)), "the gate of {name} will open");
+        assert!(waiting.iter().all(|(seq, ..)| is_awaited(*seq)), "the gate of {name} will open");
     }
 }

@@ -3,9 +3,11 @@
 use tidewell_model::Json;
 use tidewell_model::event::{Event, LogLine, ReplyTo};
 use tidewell_model::feed::{Change, FeedItem};
-use tidewell_model::load::Loaded;
+use tidewell_model::load::{Loaded, Versioned};
 use tidewell_model::outbox::{Effect, Letter, MaybeSecret};
 use tidewell_model::program::{Code, Program};
+use tidewell_model::request::Docs;
+use tidewell_model::run::RunOutput;
 use tidewell_model::wave::{Handled, IdRange, Input};
 use tidewell_model::{DocId, EventError, Text};
 
@@ -151,6 +153,20 @@ impl Size for Effect {
 impl Size for Handled {
     fn size(&self) -> usize {
         RECORD + self.outcome.size() + self.effects.size() + self.logs.size()
+    }
+}
+
+impl Size for RunOutput {
+    fn size(&self) -> usize {
+        self.outcome.size() + self.effects.size() + self.logs.size()
+    }
+}
+
+impl Size for Docs {
+    fn size(&self) -> usize {
+        let value = |found: &Versioned| found.value.size();
+        RECORD
+            + self.docs.iter().map(|(id, found)| id.size() + found.as_ref().map_or(0, value)).sum::<usize>()
     }
 }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::Context;
 use prometheus_client::registry::Registry;
 use tidewell_gateway::Gateway;
+use tidewell_model::budget::Budget;
 use tidewell_model::cluster::{NodeInfo, Role};
 use tidewell_model::{BootId, Message, limits, wire};
 use tidewell_net::{Handler, Transport};
@@ -42,6 +43,9 @@ use crate::timekeeping::{Timekeeper, keep_time};
 use crate::traces::Traces;
 use crate::traffic::{Surveyor, keep_history};
 use crate::{Options, https, lanes, marker, store};
+
+/// The budget for work under way has this much, and a sixteenth of `--memory`. The limits of one run or read do not depend on that.
+const LEAST_FOR_WORK: usize = 192 << 20;
 
 /// A variable that a node sets for its own next start.
 const PAUSES_FIRST: &str = "TIDEWELL_PAUSES_FIRST";
@@ -302,6 +306,7 @@ impl Node {
         let lanes = Lanes::new(self.boot, self.clock, self.lane_count(), &inbox_memory);
         let executor = tidewell_executor::Config {
             memory_budget: for_executor / 2,
+            budget: Budget::new(LEAST_FOR_WORK + (for_store + for_executor) / 16),
             watch_memory: tidewell_executor::WatchMemory::new(for_executor / 4),
             ..tidewell_executor::Config::new(self.boot, 0)
         };

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use tidewell_model::HashMap;
+use tidewell_model::budget::Grant;
 use tidewell_model::event::{Event, Source};
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::Effect;
@@ -42,6 +43,8 @@ pub struct Run {
     pub cpu: std::time::Duration,
     pub has_new_seed: bool,
     pub size: usize,
+    /// For that and its event. A space's first small runs need none.
+    pub _grant: Option<Grant>,
 }
 
 #[derive(Default)]

@@ -61,6 +61,7 @@ pub struct ScoutedRun {
     writes: BTreeMap<DocId, Option<Json>>,
     output: RunOutput,
     cpu: Duration,
+    pub bytes: usize,
 }
 
 impl ScoutErrand {
@@ -79,10 +80,10 @@ impl ScoutErrand {
             let spec = RunSpec { space, program: &event.program, config, bounds, code, entry };
             let output = output_of(runner, spec, &mut host);
             let ScoutHost { loaded, reads, writes, size, .. } = host;
-            let size = size + output.as_ref().map_or(0, |it| it.outcome.size() + it.effects.size());
+            let size = size + output.as_ref().map_or(0, |it| it.size());
             (cpu, bytes) = (cpu + runner.last_run_cpu(), bytes + size);
             let run = output.filter(|_| size <= MOST_BYTES).map(|output| {
-                ScoutedRun { edition, reads, writes, output, cpu: runner.last_run_cpu() }.into()
+                ScoutedRun { edition, reads, writes, output, cpu: runner.last_run_cpu(), bytes: size }.into()
             });
             Findings { waiter, loaded, run }
         });

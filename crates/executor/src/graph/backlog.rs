@@ -1,29 +1,31 @@
-//! Derived values cannot be evicted until a wave has stored them. So large ones are made no faster than waves go.
+//! Derived values and rows of indexes cannot be evicted until a wave has stored them. So they take grants, and are made no
+//! faster than waves go.
 
-use tidewell_model::wave::DerivedValue;
+use tidewell_model::budget::Grant;
 
-use super::Deriver;
-use crate::cache::JobId;
-use crate::size::{KIB, MIB, Size};
+use crate::rare::has_a_blank;
 
-/// Twice what one read may wait for.
-const MOST_UNSENT_BYTES: usize = 64 * MIB;
-/// These never wait, so that one program's large values hold up few of the others'.
-const SMALL_VALUE_BYTES: usize = KIB;
+/// For all that waves have yet to store, since a later value may replace an earlier one.
+#[derive(Default)]
+pub struct Backlog {
+    grant: Option<Grant>,
+    overdraft: Option<Grant>,
+}
 
-impl Deriver<'_> {
-    /// Drops the job's result if no wave can take it yet, and is then true.
-    pub fn puts_value_off(&mut self, id: JobId, value: &DerivedValue) -> bool {
-        self.scheduler[id].note_large_value(value.size() > SMALL_VALUE_BYTES);
-        self.awaits_wave_for_value(id)
+has_a_blank!(Backlog);
+
+impl Backlog {
+    pub fn add(&mut self, new: Grant) {
+        match &mut self.grant {
+            _ if new.is_overdraft() => self.overdraft = Some(new),
+            Some(grant) => grant.absorb(new),
+            None => self.grant = Some(new),
+        }
     }
 
-    pub fn awaits_wave_for_value(&mut self, id: JobId) -> bool {
-        let must_wait = self.graph.unsent_bytes >= MOST_UNSENT_BYTES && self.scheduler[id].has_large_value();
-        if must_wait {
-            self.scheduler.start_afresh(self.view, id, true);
-            self.await_wave(id);
-        }
-        must_wait
+    /// An overdraft lasts for one wave, since what that has left out may be waiting for a value that needs the next.
+    pub fn shrink_to(&mut self, bytes: usize) {
+        self.grant.iter_mut().for_each(|grant| grant.shrink_to(bytes));
+        self.overdraft = None;
     }
 }

@@ -23,12 +23,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, LazyLock};
 
 use smallvec::SmallVec;
+use tidewell_model::budget::Kind;
 use tidewell_model::hops::Hops;
 use tidewell_model::wave::{DerivedValue, GraphNode, Input};
 use tidewell_model::{DocId, EventError, EventErrorCode, Millis, limits};
 
 use crate::buffers::Trade;
-use crate::cache::{CellIx, Edge, Node, Reader, Status, StoredNode};
+use crate::cache::{CellIx, Edge, JobId, Node, Reader, Status, StoredNode};
 use crate::context::Context;
 use crate::index::FIRST_BATCH;
 use crate::rare::Rare;
@@ -64,6 +65,7 @@ pub struct Graph {
     /// Cells that the next wave must look at, and the size of what they have to tell.
     unsent: SmallVec<[CellIx; 4]>,
     unsent_bytes: usize,
+    backlog: Rare<backlog::Backlog>,
     /// The last wave has said that any value may be stale.
     is_said_all_stale: bool,
     rows: UnsentRows,
@@ -258,5 +260,25 @@ impl Graph {
 
     pub fn may_derive_now(&self, scheduler: &Scheduler, cx: &Context) -> bool {
         self.unsent_bytes < cx.config.derived_bytes && scheduler.may_add_unasked(cx)
+    }
+
+    pub fn has_grants(&self) -> bool {
+        self.backlog.is_used()
+    }
+
+    /// While no wave is in flight.
+    pub fn give_back_grants(&mut self) {
+        let bytes = if self.unsent.is_empty() { 0 } else { self.unsent_bytes };
+        self.backlog.clear_if(|_| bytes == 0);
+        self.backlog.if_used(|backlog| backlog.shrink_to(bytes));
+    }
+}
+
+impl Deriver<'_> {
+    /// For a job that has made so much for the next wave. If the node has no memory for that yet, it is dropped, and this is true.
+    pub fn puts_off(&mut self, cx: &Context, id: JobId, bytes: usize) -> bool {
+        let is_petty = bytes == 0 || self.graph.unsent_bytes + bytes <= cx.config.budget.petty_bytes();
+        let grant = self.scheduler.grant_for_output(self.view, cx, id, (Kind::Values, bytes), is_petty);
+        grant.map(|grant| grant.into_iter().for_each(|grant| self.graph.backlog.add(grant))).is_err()
     }
 }

@@ -179,7 +179,8 @@ impl Answerer<'_> {
     pub fn drop_abandoned_queries(&mut self, cx: &mut Context) {
         self.reads.line.starved.take_if(|it| it.until <= cx.now);
         while let Some(&(_, id)) = self.reads.line.deadlines.first().filter(|(at, _)| *at <= cx.now) {
-            let is_ready = *self.scheduler[id].wait() == Wait::Nothing;
+            let wait = self.scheduler[id].wait();
+            let is_ready = *wait == Wait::Nothing || wait.is_for_a_grant();
             let query = self.scheduler[id].query_mut().expect("only a query has a deadline");
             let code = match query.watch().map(|watch| watch.began_at + BUSY_PATIENCE) {
                 Some(latest) if is_ready && cx.now < latest => {

@@ -9,6 +9,7 @@
 mod equal_calls;
 mod line;
 
+use tidewell_model::budget::{Grant, Kind};
 use tidewell_model::load::Versioned;
 use tidewell_model::request::{Docs, Refusal, Response, Selection};
 use tidewell_model::run::{Blocked, Host};
@@ -52,6 +53,7 @@ pub struct Riding {
     footprint: Footprint,
     losses: Losses,
     has_read_user: bool,
+    grant: Option<Grant>,
 }
 
 #[derive(Default)]
@@ -203,14 +205,23 @@ impl Answerer<'_> {
             return Err(Lacks { needs, ..Lacks::default() });
         }
         let Some(docs) = self.evaluate_query(cx, id)? else { return Ok(()) };
-        if self.journal.is_empty() && !has_uncommitted(&docs) && self.removals_seen(id).next().is_none() {
+        let needs_no_wave =
+            self.journal.is_empty() && !has_uncommitted(&docs) && self.removals_seen(id).next().is_none();
+        let bytes = docs.size();
+        let is_petty = needs_no_wave && docs.seq <= self.view.committed() || self.gate.is_petty(cx, bytes);
+        let Ok(grant) = self.scheduler.grant_for_output(self.view, cx, id, (Kind::Answers, bytes), is_petty)
+        else {
+            return Ok(());
+        };
+        if needs_no_wave {
             let (kept, has_read_user) = (
                 self.watches.keep_result(self.view, self.scheduler, cx, id),
                 self.scheduler[id].attempt().has_read_user,
             );
             let (query, _) = self.reads.take_query(self.view, self.scheduler, id);
-            self.answer(cx, &query, kept.map(|()| docs), has_read_user);
+            self.answer(cx, &query, kept.map(|()| docs), has_read_user, grant);
         } else {
+            self.scheduler.keep_grant(id, grant);
             self.reads.park_query(self.scheduler, id);
             // Were it spoiled, it would miss the next wave too.
             if self.scheduler[id].is_long() && self.scheduler[id].rerun_due().is_none() {
@@ -302,15 +313,17 @@ impl Answerer<'_> {
             let attempt = self.scheduler[id].attempt_mut();
             let (footprint, has_read_user) =
                 (attempt.take_footprint(self.view.cache_mut()), attempt.has_read_user);
+            let grant = self.scheduler.take_grant_of(id);
             let (query, losses) = self.reads.take_query(self.view, self.scheduler, id);
             mark!("a read rides with a wave");
-            self.reads.riding.push(Riding { query, docs, footprint, losses, has_read_user });
+            self.reads.riding.push(Riding { query, docs, footprint, losses, has_read_user, grant });
         }
         blocked
     }
 
     pub fn answer_riding_queries(&mut self, cx: &mut Context, seq: Seq) {
-        for Riding { query, mut docs, footprint, has_read_user, .. } in std::mem::take(&mut self.reads.riding)
+        for Riding { query, mut docs, footprint, has_read_user, grant, .. } in
+            std::mem::take(&mut self.reads.riding)
         {
             footprint.release(self.view.cache_mut());
             docs.seq = seq;
@@ -318,7 +331,7 @@ impl Answerer<'_> {
                 .iter_mut()
                 .flat_map(|(_, found)| found)
                 .for_each(|found| found.version = found.version.min(seq));
-            self.answer(cx, &query, Ok(docs), has_read_user);
+            self.answer(cx, &query, Ok(docs), has_read_user, grant);
         }
     }
 
@@ -354,25 +367,33 @@ impl Answerer<'_> {
         }
     }
 
-    fn answer(&mut self, cx: &mut Context, query: &Query, docs: Result<Docs, ApiError>, has_read_user: bool) {
+    fn answer(
+        &mut self,
+        cx: &mut Context,
+        query: &Query,
+        docs: Result<Docs, ApiError>,
+        has_read_user: bool,
+        grant: Option<Grant>,
+    ) {
         let (asker, call) = match query.asker {
             Asker::Client(asker, call) => (asker, call),
             Asker::Topic(Watch { topic, has_run, .. }) => {
-                return self.publisher().answer_topic(cx, topic, docs, has_read_user, has_run);
+                return self.publisher().answer_topic(cx, topic, docs, has_read_user, has_run, grant);
             }
         };
         let seq = docs.as_ref().map_or(self.view.seq(), |docs| docs.seq);
         // A former holder may have counted it, with an answer that came too late.
         let usage =
             query.call().filter(|_| !call.is_repeat()).and_then(|call| usage_of_query(call, &docs, seq));
-        if let Some(output) = self.gate.pass(self.view, cx, seq, Output::Answer { asker, call, docs, usage })
+        if let Some(output) =
+            self.gate.pass(self.view, cx, seq, Output::Answer { asker, call, docs, usage }, grant)
         {
             self.let_out(cx, output);
         }
     }
 
     fn refuse(&mut self, cx: &mut Context, query: &Query, error: ApiError) {
-        self.answer(cx, query, Err(error), true);
+        self.answer(cx, query, Err(error), true, None);
     }
 
     pub fn let_out(&mut self, cx: &mut Context, output: Output) {

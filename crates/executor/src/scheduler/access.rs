@@ -44,7 +44,6 @@ readable! {
         verifying: bool,
         on_stale: OnStale,
         is_scanning: bool,
-        has_large_value: bool,
     }
     lent {
         task: Task,
@@ -182,10 +181,6 @@ impl Job {
 
     pub fn allow_quick_loads(&mut self, more: u16) {
         self.quick_loads += more;
-    }
-
-    pub fn note_large_value(&mut self, is_large: bool) {
-        self.has_large_value = is_large;
     }
 
     pub fn note_scanning(&mut self, is_scanning: bool) {

@@ -40,6 +40,8 @@ pub struct Attempt {
     pub counted: Option<HashSet<CellIx>>,
     pub writes: Writes,
     pub write_count: u32,
+    /// Of `writes`.
+    pub write_bytes: usize,
     /// Where listings over those writes have found no document, so that the next need not pass the same deletions.
     pub found_empty: Rare<SpanSet>,
     pub overlay: Option<Box<Overlay>>,
@@ -70,7 +72,7 @@ impl Attempt {
     /// For a run that starts again.
     pub fn forget_writes(&mut self) {
         if self.write_count > 0 {
-            (self.writes, self.write_count, self.found_empty) = Default::default();
+            (self.writes, self.write_count, self.write_bytes, self.found_empty) = Default::default();
         }
         self.overlay.iter_mut().for_each(|overlay| overlay.affected_at = None);
         self.indexing.iter_mut().for_each(|indexing| indexing.forget_writes());
@@ -78,7 +80,16 @@ impl Attempt {
 
     pub fn remember(&mut self, cell: CellIx, value: DerivedValue) {
         self.value_bytes += value.size();
-        self.overlay.get_or_insert_default().values.insert((self.write_count, cell), value);
+        let overlay = self.overlay.get_or_insert_default();
+        overlay.bytes += KEPT_ITEM_BYTES + value.size();
+        overlay.values.insert((self.write_count, cell), value);
+    }
+
+    /// What it holds that is not in the cache.
+    pub fn own_bytes(&self) -> usize {
+        self.write_bytes
+            + self.overlay.as_ref().map_or(0, |overlay| overlay.bytes)
+            + self.indexing.as_deref().map_or(0, Indexing::bytes)
     }
 
     /// The limit that it has gone over, if any.
@@ -133,6 +144,7 @@ impl Attempt {
 pub struct Overlay {
     /// By the number of writes that they follow.
     pub values: HashMap<(u32, CellIx), DerivedValue>,
+    bytes: usize,
     pub jobs: BTreeMap<CellIx, JobId>,
     /// How many of those jobs' runs have ended, and their CPU time.
     pub runs: u64,

@@ -19,7 +19,6 @@ use crate::view::View;
 
 /// A job that has read no more keeps it, as it takes about as much itself.
 const NOT_WORTH_A_RERUN: usize = KIB;
-const FIRST_PATIENCE: Millis = 1_000;
 const LOOKS_EVERY: Millis = 100;
 /// A job that waits for its turn to read looks again after this long for each that is ahead of it, up to a bound.
 const WAIT_PER_PLACE: Millis = 10;
@@ -94,8 +93,7 @@ impl Scheduler {
                 Wait::Nothing | Wait::Wave => job.holding.place.is_some(),
                 Wait::Rest(_) => false,
             };
-            let patience = FIRST_PATIENCE << job.holding.times_stalled.min(16);
-            may_stall && !job.holding.is_stalled && cx.now >= job.holding.moved_at + patience
+            may_stall && !job.holding.is_stalled && job.holding.is_overdue(cx.now)
         });
         for id in stalled {
             self.set_aside_as_stalled(view, id, None);
@@ -125,6 +123,12 @@ impl Scheduler {
             return self.stop_counting(id);
         }
         mark!("a job that gets nowhere lets go of its reads");
+        self.let_go_as_stalled(view, id, failed);
+    }
+
+    pub(super) fn let_go_as_stalled(&mut self, view: &mut View, id: JobId, failed: Option<&Want>) {
+        self.grants.if_used(|grants| drop(grants.take_of(id)));
+        self[id].scouted_run = None;
         let wants = if let Wait::Loads { wants, .. } = &self[id].wait { &wants[..] } else { &[] };
         // A load that nobody holds is called off, and with the last of them its wait would end.
         let awaited = failed.filter(|want| wants.contains(want));

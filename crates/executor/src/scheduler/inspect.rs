@@ -8,10 +8,12 @@ use crate::loader::Want;
 use crate::view::View;
 
 const ENTRIES: usize = 100;
+const MEMORY: &str = "its node's memory";
 
 impl Scheduler {
     fn describe_wait(&self, view: &View, job: &Job) -> Option<String> {
         match &job.wait {
+            wait if wait.is_for_a_grant() => Some(MEMORY.into()),
             Wait::Nothing | Wait::Wave | Wait::Rest(_) => None,
             Wait::Loads { wants, left } => {
                 let want = wants.iter().find(|want| view.loader().is_pending(want))?;
@@ -45,9 +47,10 @@ impl Scheduler {
         let holds_up_all =
             |want: &&Want| matches!(want, Want::Programs { .. } | Want::Graph { .. } | Want::Backlog { .. });
         let held = self.queue.held().map(|program| (program.clone(), "spare capacity".into()));
+        let ungranted = self.queue.awaiting_grants().map(|program| (program.clone(), MEMORY.into()));
         Waits {
             others: view.loader().failing().find(holds_up_all).map(load),
-            programs: programs.chain(unfetched).chain(held).take(ENTRIES).collect(),
+            programs: programs.chain(unfetched).chain(held).chain(ungranted).take(ENTRIES).collect(),
             targets: Vec::new(),
         }
     }

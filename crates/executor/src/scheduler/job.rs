@@ -24,6 +24,7 @@ use crate::view::triggers::WantedBy;
 
 /// A job that misses more is in a loop, and is better off with batches, which another thread reads.
 pub(super) const QUICK_LOADS: u16 = 16;
+const FIRST_PATIENCE: Millis = 1_000;
 pub const LOSSES_ALLOWED: u32 = 3;
 /// With as many, a shield bears with loads for as long as a client's read may take.
 pub const LOSSES_OF_A_WHOLE_CALL: u32 = LOSSES_ALLOWED + 7;
@@ -127,8 +128,6 @@ pub struct Job {
     /// How often it has waited for a single document, and for which last.
     pub(super) lone_misses: u32,
     pub(super) last_miss: Option<DocId>,
-    /// Its result was dropped, as too many others were waiting for waves.
-    pub(super) has_large_value: bool,
     /// Loads that it makes at most once: its own stored value, and a fresh count of the outbox.
     pub(super) tried_old_value: bool,
     pub(super) counted_outbox: bool,
@@ -223,7 +222,6 @@ impl Job {
                 scouted_run: None,
                 lone_misses: 0,
                 last_miss: None,
-                has_large_value: false,
                 tried_old_value: false,
                 counted_outbox: false,
                 lacks_disk: false,
@@ -296,6 +294,11 @@ impl Patron {
 impl Holding {
     pub(super) fn note_move(&mut self, now: Millis) {
         (self.moved_at, self.is_stalled) = (now, false);
+    }
+
+    /// Whether it has stood still for too long to keep what others need. Each time it is given twice as long.
+    pub(super) fn is_overdue(&self, now: Millis) -> bool {
+        now >= self.moved_at + (FIRST_PATIENCE << self.times_stalled.min(16))
     }
 
     pub(super) fn let_go(&mut self) {

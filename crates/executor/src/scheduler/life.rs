@@ -165,6 +165,15 @@ impl Scheduler {
         }
     }
 
+    /// The job's run is to start again, with the same attempt.
+    pub fn drop_run(&mut self, id: JobId) {
+        let job = self.jobs.get_mut(id.0).expect("the job has not ended");
+        self.dropped_runs.extend(job.paused.take());
+        if matches!(job.task, Task::Handle(_)) {
+            job.attempt.forget_writes();
+        }
+    }
+
     /// For a job that has done one part of its work, and needs nothing of it for the next.
     pub fn start_afresh(&mut self, view: &mut View, id: JobId, keeps_losses: bool) {
         self.bequeath(view, id);
@@ -188,6 +197,7 @@ impl Scheduler {
     pub fn remove_job(&mut self, view: &mut View, id: JobId) -> Box<Job> {
         self.unshield(id);
         self.bequeath(view, id);
+        self.grants.if_used(|grants| drop(grants.take_of(id)));
         let mut job = self.jobs.remove(id.0).expect("a job ends once");
         self.resting.forget(id, &job.wait);
         if let Some(run) = job.paused.take() {

@@ -2,11 +2,13 @@
 //!
 //! Events wait in the `queue`. A `job` is begun work, with an `attempt` whose reads the `host` answers; `life` starts, spoils and ends it, and `wait`
 //! parks it. `next` picks the one to take a step, by the `pace`. `long` has the line of long handlers, `reruns` that of watched queries,
-//! and `lead` says whose readers go first. `resting` and `spare` put work off, `shields` protects it, and `holdings` bounds what it keeps in memory.
+//! and `lead` says whose readers go first. `resting` and `spare` put work off, `shields` protects it, and `holdings` and `granting` bound what it keeps in memory.
 //! `scouting` sends cold handlers to other threads.
 
 mod access;
 pub mod attempt;
+mod granting;
+pub mod grants;
 mod holdings;
 pub mod host;
 mod inspect;
@@ -63,6 +65,7 @@ pub struct Scheduler {
     preempted: VecDeque<JobId>,
     resting: resting::Resting,
     set_aside: holdings::SetAside,
+    grants: Rare<grants::Grants>,
     pub pace: pace::Pace,
     /// The jobs that writers give way to, by until when.
     shields: BTreeSet<(Millis, JobId)>,

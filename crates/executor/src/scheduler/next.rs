@@ -108,6 +108,11 @@ impl Scheduler {
                 };
                 view.load(want, Priority::FIRST_BLOCKING, party, None);
             }
+            Some(Next::Grant(program, bytes)) => {
+                self.seek_grant_for_event(view, cx, &program, bytes);
+                let next = self.queue.next_of(&program, arrival(cx));
+                self.start_handler(view, cx, next, losses);
+            }
             None => {}
         }
     }

@@ -2,6 +2,7 @@
 //!
 //! Every pending event is known by its seq, so a program with a long line hides no other's events.
 //! The events themselves are kept only up to a bound, and the rest are fetched when they near the front.
+//! A large event needs a grant to be fetched or to begin.
 //! An event enters once: `known_through` only rises, and nothing at or below it is taken in.
 
 use std::collections::hash_map::Entry;
@@ -10,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_model::backlog::ahead;
+use tidewell_model::budget::Grant;
 use tidewell_model::event::Event;
 use tidewell_model::load::Page;
 use tidewell_model::{HashMap, Millis, Name, Seq, mark};
@@ -41,6 +43,7 @@ const FOLLOW_UPS: u8 = 3;
 struct Queued {
     seq: Seq,
     arrived: Moment,
+    size: usize,
     event: Option<Arc<Event>>,
 }
 
@@ -57,6 +60,10 @@ struct ProgramLine {
     bytes: usize,
     /// The job of the event that has left the line and not yet finished.
     job: Option<JobId>,
+    /// The size of that event.
+    job_bytes: usize,
+    /// For that event, or else the first.
+    grant: Option<Grant>,
     /// It is in `Queue::rotation`.
     listed: bool,
     skips_owed: u32,
@@ -87,6 +94,8 @@ pub enum Next {
     /// The event, and how long it has been runnable.
     Run(Arc<Event>, Millis),
     Fetch(Want),
+    /// The program's first event, of that size, needs one.
+    Grant(Name, usize),
 }
 
 #[derive(Default)]
@@ -95,9 +104,12 @@ pub struct Queue {
     rotation: VecDeque<Name>,
     /// Programs whose next events must wait.
     held: BTreeSet<Name>,
+    /// Those whose next events wait for grants.
+    ungranted: BTreeSet<Name>,
     known_through: Seq,
     tail: Option<Tail>,
     event_bytes: usize,
+    job_bytes: usize,
     queued: usize,
     /// Lines that have a job.
     pub busy: usize,
@@ -112,11 +124,22 @@ pub struct Queue {
 pub struct Arrival {
     pub now: Millis,
     pub frugal: bool,
+    /// A larger event needs a grant.
+    pub petty_bytes: usize,
+}
+
+impl Arrival {
+    fn may_keep(self, event: &Event) -> bool {
+        !self.frugal || event.size() <= self.petty_bytes
+    }
 }
 
 impl Queue {
     pub fn bytes(&self) -> usize {
-        self.event_bytes + self.queued * size_of::<Queued>() + self.tail.as_ref().map_or(0, |tail| tail.bytes)
+        self.event_bytes
+            + self.job_bytes
+            + self.queued * size_of::<Queued>()
+            + self.tail.as_ref().map_or(0, |tail| tail.bytes)
     }
 
     /// The capacity of a hash map depends on its seed, so that of the queue beside it stands in.
@@ -160,7 +183,7 @@ impl Queue {
     pub fn on_feed(&mut self, event: Arc<Event>, arrival: Arrival) {
         let Some(tail) = &mut self.tail else { return self.admit(event, arrival) };
         tail.bytes += event.size();
-        if tail.bytes > TAIL_BYTES {
+        if tail.bytes > if arrival.frugal { FRUGAL_SPACE_BYTES } else { TAIL_BYTES } {
             *tail = Tail::after(event.seq);
         } else {
             tail.events.push(event);
@@ -202,14 +225,15 @@ impl Queue {
             origin => self.origin = origin,
         }
         let line = self.lines.entry(event.program.clone()).or_default();
-        line.waiting.push_back(Queued { seq: event.seq, arrived: line.moment(arrival.now), event: None });
+        let arrived = line.moment(arrival.now);
+        line.waiting.push_back(Queued { seq: event.seq, arrived, size: event.size(), event: None });
         let is_next = line.waiting.len() == 1 && line.job.is_none();
         if is_next {
             line.list(&event.program, &mut self.rotation);
         }
         let at = line.waiting.len() - 1;
         let fits = !arrival.frugal && line.bytes < LINE_BYTES && line.keeps_all_before(at);
-        if self.event_bytes < SPACE_BYTES && (is_next || fits) {
+        if self.event_bytes < SPACE_BYTES && (is_next && arrival.may_keep(&event) || fits) {
             self.event_bytes += line.keep(at, event);
         }
     }
@@ -221,7 +245,10 @@ impl Queue {
         for event in events {
             let Some(line) = self.lines.get_mut(&event.program) else { continue };
             let Ok(at) = line.waiting.binary_search_by_key(&event.seq, |queued| queued.seq) else { continue };
-            let fits = self.event_bytes < space_bytes && line.bytes < line_bytes && line.keeps_all_before(at);
+            let fits = self.event_bytes < space_bytes
+                && line.bytes < line_bytes
+                && line.keeps_all_before(at)
+                && arrival.may_keep(&event);
             if line.waiting[at].event.is_none() && (event.seq == first || fits) {
                 if at == 0 {
                     line.list(&event.program, &mut self.rotation);
@@ -245,7 +272,8 @@ impl Queue {
             let line = self.lines.get_mut(&program)?;
             if line.skips_owed == 0 || self.rotation.is_empty() {
                 (line.listed, line.follow_ups) = (false, 0);
-                let next = if self.held.contains(&program) { None } else { line.next(&program, arrival) };
+                let must_wait = self.held.contains(&program) || self.ungranted.contains(&program);
+                let next = if must_wait { None } else { line.next(&program, arrival) };
                 return self.count_out(next);
             }
             mark!("a program with costly runs sits a turn out");
@@ -261,14 +289,15 @@ impl Queue {
     }
 
     pub(super) fn next_of(&mut self, program: &Name, arrival: Arrival) -> Option<Next> {
-        let next =
-            self.lines.get_mut(program).filter(|_| !self.held.contains(program))?.next(program, arrival);
+        let must_wait = self.held.contains(program) || self.ungranted.contains(program);
+        let next = self.lines.get_mut(program).filter(|_| !must_wait)?.next(program, arrival);
         self.count_out(next)
     }
 
     fn count_out(&mut self, next: Option<Next>) -> Option<Next> {
         if let Some(Next::Run(event, _)) = &next {
             self.event_bytes -= event.size();
+            self.job_bytes += event.size();
             self.queued -= 1;
         }
         next
@@ -299,6 +328,32 @@ impl Queue {
         }
     }
 
+    pub(super) fn keep_grant(&mut self, program: &Name, grant: Grant) {
+        if let Some(line) = self.lines.get_mut(program) {
+            line.grant = Some(grant);
+        }
+    }
+
+    /// The line lets go of its events meanwhile.
+    pub(super) fn await_grant(&mut self, program: &Name) {
+        let line = self.lines.get_mut(program).expect("it has asked for one");
+        line.waiting.iter_mut().map_while(|queued| queued.event.take()).for_each(|event| {
+            line.bytes -= event.size();
+            self.event_bytes -= event.size();
+        });
+        self.ungranted.insert(program.clone());
+    }
+
+    pub(super) fn on_granted(&mut self, program: &Name, grant: Grant) {
+        self.ungranted.remove(program);
+        self.keep_grant(program, grant);
+        self.release(program);
+    }
+
+    pub(super) fn awaiting_grants(&self) -> impl Iterator<Item = &Name> {
+        self.ungranted.iter()
+    }
+
     pub(super) fn job_of(&self, program: &Name) -> Option<JobId> {
         self.lines.get(program)?.job
     }
@@ -327,10 +382,11 @@ impl Queue {
         let line = entry.get_mut();
         let was_parked = 2 * (line.parked_for - line.arrived.parked_for) > now - line.arrived.at;
         self.busy -= 1;
+        self.job_bytes -= line.job_bytes;
         if line.waiting.is_empty() {
             entry.remove();
         } else {
-            line.job = None;
+            (line.job, line.grant) = (None, None);
             line.skips_owed = (cpu.div_duration_f32(QUANTUM) as u32).min(MOST_SKIPS);
             line.parked_until = parked_until.unwrap_or(line.parked_until);
             line.list(program, &mut self.rotation);
@@ -344,7 +400,8 @@ impl Queue {
         line.bytes += event.size();
         self.event_bytes += event.size();
         self.queued += 1;
-        line.waiting.push_front(Queued { seq: event.seq, arrived: line.moment(now), event: Some(event) });
+        let (arrived, size) = (line.moment(now), event.size());
+        line.waiting.push_front(Queued { seq: event.seq, arrived, size, event: Some(event) });
     }
 
     /// Puts a line back into the rotation, or forgets it.
@@ -359,8 +416,12 @@ impl Queue {
 }
 
 impl ProgramLine {
-    fn next(&mut self, program: &Name, Arrival { now, frugal }: Arrival) -> Option<Next> {
+    fn next(&mut self, program: &Name, Arrival { now, frugal, petty_bytes }: Arrival) -> Option<Next> {
         let head = self.waiting.front_mut().filter(|_| self.job.is_none())?;
+        if head.size > self.grant.as_ref().map_or(petty_bytes, Grant::bytes) {
+            self.grant = None;
+            return Some(Next::Grant(program.clone(), head.size));
+        }
         let Some(event) = head.event.take() else {
             let first = head.seq;
             let ahead = if frugal { FRUGAL_FETCH_AHEAD } else { FETCH_AHEAD };
@@ -373,6 +434,7 @@ impl ProgramLine {
         self.arrived = head.arrived;
         self.waiting.pop_front();
         self.bytes -= event.size();
+        self.job_bytes = event.size();
         Some(Next::Run(event, waited))
     }
 
@@ -400,5 +462,5 @@ impl ProgramLine {
 }
 
 pub fn arrival(cx: &Context) -> Arrival {
-    Arrival { now: cx.now, frugal: cx.is_short_of_memory() }
+    Arrival { now: cx.now, frugal: cx.is_short_of_memory(), petty_bytes: cx.config.budget.petty_bytes() }
 }

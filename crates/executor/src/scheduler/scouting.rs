@@ -3,6 +3,7 @@
 //! To its job, a scout is one load. To the cache, its errand is the load of a range, since nobody knows beforehand
 //! which documents it brings. So every change gets a cell meanwhile, and what comes back fills only unknown ones.
 
+use tidewell_model::budget::Kind;
 use tidewell_model::near::Standpoint;
 use tidewell_model::{HashMap, mark};
 
@@ -92,10 +93,12 @@ impl Scheduler {
                 misses += usize::from(view.cache()[ix].stored().is_none());
                 view.cache_mut().fill_with(ix, found);
             }
-            if let Some(job) = self.claim(waiter) {
+            if self.claim(waiter).is_some() {
                 if run.is_none() {
                     mark!("a scout gives up");
                 }
+                let run = run.filter(|run| self.may_keep(view, cx, waiter.job, Kind::Runs, run.bytes));
+                let job = &mut self[waiter.job];
                 (job.scouted_run, job.quick_loads) = (run, QUICK_LOADS);
             }
             self.on_load_settled(cx.now, waiter, 0);

@@ -1,6 +1,7 @@
 //! The end of a run: a handler's goes into the journal, a derived value's into the graph, and a query's to its asker.
 
 use smallvec::SmallVec;
+use tidewell_model::budget::{Grant, Kind};
 use tidewell_model::event::Event;
 use tidewell_model::hops::Hops;
 use tidewell_model::run::RunOutput;
@@ -13,7 +14,8 @@ use crate::commit::causes::Causes;
 use crate::commit::journal::Run;
 use crate::context::Context;
 use crate::footprint::Footprint;
-use crate::scheduler::attempt::Writes;
+use crate::scheduler::attempt::{Attempt, Writes};
+use crate::scheduler::grants::NoGrant;
 use crate::scheduler::job::Task;
 use crate::scheduler::resting::rest_after;
 use crate::scheduler::seeds::seed_to_keep;
@@ -54,7 +56,8 @@ impl Space {
         if self.graph.outgrows_room(&self.view, &self.scheduler, cx, id, &output.outcome) {
             return self.fail_for_room(cx, id);
         }
-        if self.deriver().puts_value_off(id, &output.outcome) {
+        let bytes = output.size() + self.scheduler[id].attempt().id_bytes;
+        if self.deriver().puts_off(cx, id, bytes) {
             return;
         }
         self.contention
@@ -73,10 +76,12 @@ impl Space {
         let lack = output.outcome.as_ref().err().and_then(|error| self.graph.lack_behind(error));
         let lacked_room = self.quota.fail_if_full(&self.scheduler, id, &mut output) || lack.is_some();
         self.quota.fail_if_over_share(&self.view, &self.scheduler, cx.now, id, &mut output);
-        if self.puts_handler_off(cx, id, &mut output, lack) {
-            self.scheduler.count_withdrawn(1);
+        if !self.puts_handler_off(cx, id, &mut output, lack)
+            && let Ok(grant) = self.grant_for_run(cx, id, &output)
+        {
+            self.enter_in_journal(cx, id, output, lacked_room, grant);
         } else {
-            self.enter_in_journal(cx, id, output, lacked_room);
+            self.scheduler.count_withdrawn(1);
         }
         self.withdraw_latecomer(cx);
     }
@@ -108,8 +113,29 @@ impl Space {
                     || !quota.check_quota(view, scheduler, journal, cx, id, output))
     }
 
+    fn grant_for_run(
+        &mut self,
+        cx: &Context,
+        id: JobId,
+        output: &RunOutput,
+    ) -> Result<Option<Grant>, NoGrant> {
+        let job = &self.scheduler[id];
+        let Task::Handle(event) = job.task() else { unreachable!("the job is a handler's") };
+        let Attempt { write_bytes, reads, .. } = job.attempt();
+        let bytes = size_of::<Run>() + event.size() + output.size() + write_bytes + size_of_val(&reads[..]);
+        let is_petty = self.journal.bytes() + bytes <= cx.config.budget.petty_bytes();
+        self.scheduler.grant_for_output(&mut self.view, cx, id, (Kind::Runs, bytes), is_petty)
+    }
+
     /// Ends a handler's job. Its run then waits for a wave.
-    fn enter_in_journal(&mut self, cx: &mut Context, id: JobId, mut output: RunOutput, lacked_room: bool) {
+    fn enter_in_journal(
+        &mut self,
+        cx: &mut Context,
+        id: JobId,
+        mut output: RunOutput,
+        lacked_room: bool,
+        grant: Option<Grant>,
+    ) {
         self.scheduler.repay_writers(id, &output.outcome, cx.now);
         let has_run_long = self.scheduler.runs_long(id);
         let cpu = self.scheduler[id].cpu();
@@ -144,6 +170,7 @@ impl Space {
             losses,
             cpu: run_cpu,
             size,
+            _grant: grant,
         };
         self.show_writes(&mut run, written);
         let Run { event, footprint, handled, writes, .. } = &run;

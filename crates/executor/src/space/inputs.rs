@@ -63,6 +63,10 @@ impl Space {
         }
     }
 
+    pub fn on_grants(&mut self, cx: &mut Context) {
+        self.scheduler.take_grants(&self.view, cx);
+    }
+
     pub fn has_output(&self) -> bool {
         self.view.loader().used().is_some_and(Loader::has_queued)
             || self.scheduler.has_boarding_scouts()

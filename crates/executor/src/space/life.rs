@@ -37,7 +37,7 @@ impl Space {
             releasing: false,
             is_at_wave: false,
             has_logged_unreadable: false,
-            view: View::new(Lease { id, name, epoch, near: cx.near.clone() }),
+            view: View::new(Lease::new(id, name, epoch, cx)),
             scheduler: Scheduler::default(),
             graph: Graph::default(),
             journal: Journal::default(),

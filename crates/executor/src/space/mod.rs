@@ -148,6 +148,13 @@ impl Space {
         }
     }
 
+    /// What it has made since its last wave may have turned out to change nothing.
+    pub fn give_back_needless_grants(&mut self) {
+        if self.graph.has_grants() && !self.waves.in_flight() && !self.graph.needs_wave() {
+            self.graph.give_back_grants();
+        }
+    }
+
     pub fn check_invariants(&self) {
         self.gate.check_invariants(&self.view);
         assert!(self.journal.sent().is_empty() || self.waves.in_flight(), "sent runs are in a wave");

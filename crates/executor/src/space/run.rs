@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewell_model::budget::Kind;
 use tidewell_model::event::{Event, Source};
 use tidewell_model::prefetch::prefetch;
 use tidewell_model::program::Program;
@@ -66,7 +67,6 @@ impl Space {
             if self.scheduler.rests_if_costly(&mut self.view, id, cx.now)
                 || self.scheduler.rests_before_shield(id, cx.now)
                 || self.scheduler.rests_for_memory(&mut self.view, cx, id)
-                || self.deriver().awaits_wave_for_value(id)
             {
                 return Progress::Little;
             }
@@ -261,8 +261,9 @@ impl Space {
     ) -> Progress {
         match preempted_if_short_of_time(step, &lacks) {
             step @ Step::Finished(_) => return self.after_run(cx, engine, id, step, lacks),
-            Step::Blocked(_) => self.on_blocked(cx, id, lacks),
+            Step::Blocked(_) => self.on_run_blocked(cx, id, lacks),
             Step::Preempted(_) => {
+                self.scheduler.drop_run(id);
                 self.scheduler[id].count_slice();
                 self.scheduler.line_up_first(id);
             }
@@ -338,8 +339,15 @@ impl Space {
                 }
                 self.scheduler[id].on_run_ended(engine.runner.last_run_cpu());
                 self.count_cpu_of(cx, id);
+                let owner = self.scheduler[id].owner(id);
                 self.finish(cx, id, output);
+                if owner != id && self.scheduler.get(owner).is_some() && !self.may_keep_attempt(cx, owner) {
+                    self.scheduler.wake(owner, false);
+                    self.scheduler.leave_line(owner);
+                    self.await_grant_for_attempt(cx, owner);
+                }
             }
+            Step::Preempted(_) if !self.may_keep_attempt(cx, id) => self.await_grant_for_attempt(cx, id),
             Step::Preempted(paused) => {
                 self.scheduler.on_preempted(&mut self.view, id, engine.keep_preempted(paused));
                 self.reads.if_used(|reads| reads.let_a_query_lead(&mut self.scheduler, id, cx.now));
@@ -352,10 +360,38 @@ impl Space {
                 let job = &mut self.scheduler[id];
                 let work_done = reads + job.slices() * SLICE_WORTH;
                 job.keep_paused(engine.keep_blocked(paused, work_done));
-                self.on_blocked(cx, id, lacks);
+                self.on_run_blocked(cx, id, lacks);
             }
         }
         Progress::Ran
+    }
+
+    /// Whether a handler has a grant for what it has made so far. Other jobs make nothing before their ends.
+    fn may_keep_attempt(&mut self, cx: &Context, id: JobId) -> bool {
+        let job = &self.scheduler[id];
+        let (is_handler, bytes) = (matches!(job.task(), Task::Handle(_)), job.attempt().own_bytes());
+        !is_handler || self.scheduler.may_keep(&self.view, cx, id, Kind::Runs, bytes)
+    }
+
+    /// It asks for twice as much, so that a run which keeps growing starts again only a few times.
+    fn await_grant_for_attempt(&mut self, cx: &Context, id: JobId) {
+        let bytes = 2 * self.scheduler[id].attempt().own_bytes();
+        self.scheduler.await_grant(&mut self.view, cx, id, Kind::Runs, bytes);
+    }
+
+    /// A handler that only waits for loads can do without its writes, if it starts again afterwards.
+    fn on_run_blocked(&mut self, cx: &mut Context, id: JobId, lacks: Lacks) {
+        if lacks.exceeded.is_none()
+            && lacks.needs.is_empty()
+            && (self.scheduler[id].paused().is_none() || !self.may_keep_attempt(cx, id))
+        {
+            self.scheduler.drop_run(id);
+        }
+        if lacks.exceeded.is_some() || self.may_keep_attempt(cx, id) {
+            self.on_blocked(cx, id, lacks);
+        } else {
+            self.await_grant_for_attempt(cx, id);
+        }
     }
 
     /// Takes the step of an index's job up to its run, and gives that run's documents if there is one.

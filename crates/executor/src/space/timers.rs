@@ -12,6 +12,7 @@ enum Wakeup {
     Wave,
     Contention,
     Rest,
+    Grants,
     Query,
     Watches,
     Stuck,
@@ -25,11 +26,11 @@ enum Wakeup {
 }
 
 /// When any is due, all act in this order, each on what is due of its own.
-const WAKEUPS: [Wakeup; 14] = {
+const WAKEUPS: [Wakeup; 15] = {
     use Wakeup::*;
     [
-        Repair, Wave, Contention, Rest, Query, Watches, Stuck, Refused, Patience, Confined, Load, Rerun,
-        Usage, Idle,
+        Repair, Wave, Contention, Rest, Grants, Query, Watches, Stuck, Refused, Patience, Confined, Load,
+        Rerun, Usage, Idle,
     ]
 };
 
@@ -45,6 +46,7 @@ impl Space {
             Wakeup::Wave => self.waves.next_timer(),
             Wakeup::Contention => self.is_contended().then(|| self.contention.next_timer(&self.scheduler))?,
             Wakeup::Rest => self.scheduler.next_rest_ends_at(),
+            Wakeup::Grants => self.scheduler.next_look_at_grants(),
             Wakeup::Query => self.reads.used()?.next_deadline(),
             Wakeup::Watches => self.watches.used()?.next_timer_of_watches(&self.view, &self.scheduler, cx),
             Wakeup::Stuck => self.graph.retry_at(),
@@ -70,6 +72,7 @@ impl Space {
                     self.contention.prolong_turn_if_due(&self.view, &self.scheduler, cx);
                 }
                 Wakeup::Rest => self.scheduler.end_rests(cx.now),
+                Wakeup::Grants if is_due => self.scheduler.revoke_idle_grants(&mut self.view, cx),
                 Wakeup::Query if self.reads.is_used() => self.answerer().drop_abandoned_queries(cx),
                 Wakeup::Watches if self.watches.is_used() => self.watches.on_timer_of_watches(&self.view, cx),
                 Wakeup::Stuck if is_due => self.graph.probe_stuck_nodes(&mut self.view),
@@ -88,6 +91,7 @@ impl Space {
                 Wakeup::Load
                 | Wakeup::Rerun
                 | Wakeup::Contention
+                | Wakeup::Grants
                 | Wakeup::Query
                 | Wakeup::Watches
                 | Wakeup::Stuck

@@ -239,6 +239,7 @@ impl Space {
         self.journal.commit_runs(&mut self.view, wave, seq, kept_bytes);
         self.view.cache().leave_trail_of_space();
         self.graph.commit_derived(&mut self.view, &wave.derived, undo, seq);
+        self.graph.give_back_grants();
         self.deriver().wake_builds();
         if !wave.writes.is_empty() {
             self.graph.set_patience(None);

@@ -7,8 +7,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use tidewell_model::budget::{Grant, Kind};
 use tidewell_model::near::{Snapshot, Standpoint};
-use tidewell_model::request::QueryCall;
+use tidewell_model::request::{Docs, QueryCall};
 use tidewell_model::run::Runner;
 use tidewell_model::{Millis, Name, mark};
 
@@ -21,7 +22,9 @@ use crate::errands::Work;
 use crate::errands::listings::Listings;
 use crate::errands::queries::{Departure, DoneQueryErrand, Fate, QueryErrand};
 use crate::ids::TopicId;
+use crate::scheduler::grants::NoGrant;
 use crate::scheduler::query::docs_of;
+use crate::size::Size;
 use crate::view::View;
 
 const RUNS_IN_AN_ERRAND: usize = 8;
@@ -111,7 +114,9 @@ impl Publisher<'_> {
             {
                 mark!("a settled space repeats a result that stands");
                 let docs = docs_of(&call, self.view.seq(), Some(outcome));
-                self.answer_topic(cx, topic, Ok(docs), has_read_user, false);
+                if let Ok(grant) = self.grant_for_result(cx, topic, &docs) {
+                    self.answer_topic(cx, topic, Ok(docs), has_read_user, false, grant);
+                }
             } else {
                 let listings = self.watches.standing.take_listings(topic);
                 self.watches.standing.take(self.view.cache_mut(), topic);
@@ -119,6 +124,23 @@ impl Publisher<'_> {
             }
         }
         by_program.into_iter().for_each(|(name, calls)| self.send_calls(cx, runner, &snapshot, name, calls));
+    }
+
+    /// Without one, the topic runs again at home, where it can wait in line.
+    fn grant_for_result(
+        &mut self,
+        cx: &Context,
+        topic: TopicId,
+        docs: &Docs,
+    ) -> Result<Option<Grant>, NoGrant> {
+        if docs.seq <= self.view.committed() || self.gate.is_petty(cx, docs.size()) {
+            return Ok(None);
+        }
+        let grant = self.view.lease().account(cx).take(Kind::Answers, docs.size());
+        if grant.is_none() {
+            self.watches.topics.put_back(topic, 1, cx.now);
+        }
+        grant.map(Some).ok_or(NoGrant)
     }
 
     fn send_calls(
@@ -169,6 +191,7 @@ impl Publisher<'_> {
                     cx.stats.recomputes += 1;
                     let (docs, has_read_user) =
                         (docs_of(&call, seq, Some(outcome.clone())), reads.has_read_user);
+                    let Ok(grant) = self.grant_for_result(cx, topic, &docs) else { continue };
                     let kept = if self.watches.away.recent.touch(&reads, moment) {
                         mark!("a result is out of date as its errand comes back");
                         self.watches.topics.make_due(topic, cx.now);
@@ -183,7 +206,7 @@ impl Publisher<'_> {
                         }
                         kept
                     };
-                    self.answer_topic(cx, topic, kept.map(|()| docs), has_read_user, true);
+                    self.answer_topic(cx, topic, kept.map(|()| docs), has_read_user, true, grant);
                 }
             }
         }

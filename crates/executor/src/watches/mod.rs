@@ -13,6 +13,7 @@ pub mod topics;
 
 use std::collections::BTreeSet;
 
+use tidewell_model::budget::Grant;
 use tidewell_model::request::{Docs, QueryCall, Selection};
 use tidewell_model::subscription::QueryResult;
 use tidewell_model::{ApiError, DocId, ErrorCode, EventErrorCode, Millis, Name, Seq, mark};
@@ -266,6 +267,7 @@ impl Publisher<'_> {
         docs: Result<Docs, ApiError>,
         has_read_user: bool,
         has_run: bool,
+        grant: Option<Grant>,
     ) {
         let seq = docs.as_ref().map_or(self.view.seq(), |docs| docs.seq);
         let usage = usage_of_query(self.watches.topics.call_of(topic), &docs, seq)
@@ -276,7 +278,7 @@ impl Publisher<'_> {
         let is_personal = has_read_user || docs.is_err();
         let outcome = docs.map(|mut it| it.docs.remove(0).1.expect("a call has an outcome").value);
         let output = Output::Result { topic, result: QueryResult { seq, outcome }, is_personal, usage };
-        if let Some(output) = self.gate.pass(self.view, cx, seq, output) {
+        if let Some(output) = self.gate.pass(self.view, cx, seq, output, grant) {
             self.let_result_out(cx, output);
         }
     }

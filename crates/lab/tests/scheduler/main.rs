@@ -3,6 +3,7 @@
 //! Every test that loses no commit ends in [`world::World::finish`], which replays all commits one at a time and checks each
 //! result, write, derived value, read, `onChange` of a derived value and effect against that.
 
+mod budget;
 mod conflicts;
 mod crowds;
 mod derived;

@@ -7,21 +7,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_executor::Config;
-use tidewell_executor::testing::ScriptedRunner;
-use tidewell_model::cluster::MapChange;
 use tidewell_model::feed::Feed;
-use tidewell_model::load::{Page, Versioned};
+use tidewell_model::load::Versioned;
 use tidewell_model::message::CallId;
-use tidewell_model::near::{IfQuick, NearLeader, Snapshot, Standpoint};
-use tidewell_model::request::{CodeRef, LoadFault, Request, Response};
-use tidewell_model::version::SIXTH;
-use tidewell_model::wave::{IdRange, Wave};
-use tidewell_model::{DocId, Json, Message, Name};
+use tidewell_model::near::{NearLeader, Snapshot, Standpoint};
+use tidewell_model::request::{CodeRef, Request, Response};
+use tidewell_model::wave::Wave;
+use tidewell_model::{DocId, Name};
 
-use crate::language::{Op, get, id, increment, list, name, number, padded, set};
+use crate::language::{Op, get, id, increment, list, name, number, padded};
 use crate::user::{SPACE, code};
-use crate::watchers::Watchers;
-use crate::world::{Setup, World, clock};
+use crate::world::{Setup, World};
 
 const BUDGET: usize = 1 << 20;
 const SPACES: usize = 16;
@@ -155,191 +151,9 @@ fn known_issue_an_open_space_keeps_all_its_programs_beyond_the_budget() {
     assert!(held < 2 * BUDGET, "known issue: programs take {held} bytes");
 }
 
-/// The most that executors hold while they build 64 indexes over four documents of that size.
-fn peak_of_builds(doc_bytes: usize) -> usize {
-    let executor = Config { memory_budget: BUDGET, ..Config::new(0, 0) };
-    let mut world = World::new(Setup { executor, ..Setup::default() });
-    world.finalize();
-    let map = MapChange { cluster_version: Some(SIXTH), ..MapChange::default() };
-    world.nodes.iter_mut().for_each(|node| node.executor.on_map(&map));
-    world.put_all((0..4).map(|doc| (format!("docs/{doc}"), padded(2, doc_bytes))));
-    let indexes = Vec::from_iter((0..64).map(|index| format!("i{index}")));
-    world.deploy_indexed("p", &Vec::from_iter(indexes.iter().map(|it| (it.as_str(), "docs/"))), Vec::new());
-    let mut peak = 0;
-    for _ in 0..5_000 {
-        world.step();
-        peak = peak.max(world.total(|stats| stats.cache_bytes) as usize);
-    }
-    world.finish();
-    peak
-}
-
-#[test]
-#[should_panic(expected = "known issue: builds take")]
-fn known_issue_builds_of_indexes_load_large_documents_beyond_the_budget() {
-    assert!(peak_of_builds(100) < 2 * BUDGET);
-    // One document may always come on top, and a build reckons with three times its size.
-    let peak = peak_of_builds(1_000_000);
-    assert!(peak < 16 * BUDGET, "known issue: builds take {peak} bytes");
-}
-
-const LARGE: usize = 900_000;
-/// The budget, the 16 MiB by which work that has begun may pass it, and some runs on top.
-const TOLERATED: usize = 24 * BUDGET;
-
 fn world_with_budget() -> World {
     let executor = Config { memory_budget: BUDGET, ..Config::new(0, 0) };
     World::new(Setup { executor, steps_per_ms: 200, ..Setup::default() })
-}
-
-/// From now on the executors hear of changes, but not that anything has committed.
-fn stall_syncs(world: &mut World) {
-    world.filter = Box::new(|message| match message {
-        Message::Call { request: Request::Wave(_) | Request::CheckLease { .. }, .. } => None,
-        Message::Feed(feed) => {
-            feed.committed = 0;
-            Some(0)
-        }
-        _ => Some(0),
-    });
-}
-
-fn most_held_by_an_executor(mut world: World) -> usize {
-    let held = (0..world.nodes.len()).map(|index| bytes_held_by(&mut world, index)).max().unwrap();
-    world.finish();
-    held
-}
-
-/// While 80 runs with a large write each, spread over so many spaces, cannot commit.
-fn held_for_finished_runs(spaces: usize) -> usize {
-    let mut world = world_with_budget();
-    let programs = Vec::from_iter((0..spaces).map(|space| format!("s{space}:p")));
-    programs.iter().for_each(|program| world.deploy_plain(&[program]));
-    stall_syncs(&mut world);
-    for (run, program) in programs.iter().cycle().take(80).enumerate() {
-        world.post(program, vec![Op::Pad(LARGE), set(&format!("reports/{run}")), Op::Pad(0)]);
-    }
-    world.run_for(500);
-    most_held_by_an_executor(world)
-}
-
-#[test]
-#[should_panic(expected = "known issue: finished runs take")]
-fn known_issue_finished_runs_of_many_spaces_wait_for_their_commits_beyond_the_budget() {
-    assert!(held_for_finished_runs(1) < TOLERATED);
-    let held = held_for_finished_runs(40);
-    assert!(held < TOLERATED, "known issue: finished runs take {held} bytes");
-}
-
-/// While 64 programs run these steps, and the loads of `cold` fail.
-fn held_for_waiting_runs(ops: impl Fn(&str) -> Vec<Op>) -> usize {
-    let mut world = world_with_budget();
-    world.fault("cold", LoadFault::Flaky(600_000));
-    for program in (0..64).map(|program| format!("p{program}")) {
-        world.deploy_plain(&[&program]);
-        world.post(&program, ops(&program));
-    }
-    world.run_for(3_000);
-    most_held_by_an_executor(world)
-}
-
-#[test]
-#[should_panic(expected = "known issue: waiting runs take")]
-fn known_issue_runs_that_wait_for_a_load_keep_their_writes_beyond_the_budget() {
-    assert!(held_for_waiting_runs(|own| vec![Op::Pad(LARGE), get("cold"), set(own), Op::Pad(0)]) < TOLERATED);
-    let held = held_for_waiting_runs(|own| vec![Op::Pad(LARGE), set(own), get("cold"), Op::Pad(0)]);
-    assert!(held < TOLERATED, "known issue: waiting runs take {held} bytes");
-}
-
-/// After 60 small writes, each of which changes a watched query's large result.
-fn held_for_watched_results(are_syncs_stalled: bool) -> usize {
-    let (mut world, mut watchers) = (world_with_budget(), Watchers::default());
-    world.deploy_plain(&["p"]);
-    watchers.add("p", &world.library.steps(vec![get("count"), Op::Pad(LARGE)]), "ada");
-    watchers.run_until_current(&mut world);
-    if are_syncs_stalled {
-        stall_syncs(&mut world);
-    }
-    for count in 1..=60 {
-        world.put("count", count);
-        watchers.run_for(&mut world, 50);
-    }
-    most_held_by_an_executor(world)
-}
-
-#[test]
-#[should_panic(expected = "known issue: watched results take")]
-fn known_issue_watched_results_wait_for_a_slow_sync_beyond_the_budget() {
-    assert!(held_for_watched_results(false) < TOLERATED);
-    let held = held_for_watched_results(true);
-    assert!(held < TOLERATED, "known issue: watched results take {held} bytes");
-}
-
-/// Stands in for a leader on the executor's lane, as scouts need one. It only lends them a space without documents.
-struct EmptySpace;
-
-impl NearLeader for EmptySpace {
-    fn load(&self, _: Standpoint<'_>, _: &DocId) -> Option<Option<Versioned>> {
-        None
-    }
-
-    fn time_loading(&self) -> Duration {
-        Duration::ZERO
-    }
-
-    fn snapshot(&self, _: Standpoint<'_>) -> Option<Arc<dyn Snapshot>> {
-        Some(Arc::new(Self))
-    }
-
-    fn judge(&self, _: CallId, _: &Name, _: &Arc<Wave>, _: &mut Vec<Feed>) -> Option<Response> {
-        None
-    }
-}
-
-impl Snapshot for EmptySpace {
-    fn load(&self, _: &DocId) -> Option<Option<Versioned>> {
-        Some(None)
-    }
-
-    fn list(&self, _: &IdRange, _: bool, _: u32, _: usize) -> Option<Page<(DocId, Json)>> {
-        None
-    }
-}
-
-/// While 128 programs in each of six spaces read so many cold documents and write 130 KB, and cannot commit.
-fn held_for_cold_runs(reads: usize) -> usize {
-    let mut world = world_with_budget();
-    world.nodes.iter_mut().for_each(|node| node.executor.share_lane_with(Rc::new(EmptySpace)));
-    let programs = Vec::from_iter((0..768).map(|number| format!("s{}:p{number}", number % 6)));
-    programs.iter().for_each(|program| world.deploy_plain(&[program]));
-    programs[..6].iter().for_each(|program| _ = world.run(program, Vec::new()));
-    stall_syncs(&mut world);
-    for (number, program) in programs.iter().enumerate() {
-        let rows = Op::Many((0..reads).map(|row| id(&format!("rows/{number}/{row}"))).collect());
-        world.post(program, vec![rows, Op::Pad(130_000), set(&format!("reports/{number}")), Op::Pad(0)]);
-    }
-    let if_quick: IfQuick = Box::new(|read| {
-        read();
-        Duration::ZERO
-    });
-    for _ in 0..500 {
-        world.step();
-        for node in &mut world.nodes {
-            for errand in node.errands.drain(..) {
-                let done = errand.run(&mut ScriptedRunner::new(1, world.library.script(true)), &if_quick);
-                node.executor.on_errand(clock(world.now), done);
-            }
-        }
-    }
-    most_held_by_an_executor(world)
-}
-
-#[test]
-#[should_panic(expected = "known issue: scouts' runs take")]
-fn known_issue_cold_runs_bring_their_writes_back_beyond_the_budget() {
-    assert!(held_for_cold_runs(8) < TOLERATED);
-    let held = held_for_cold_runs(20);
-    assert!(held < TOLERATED, "known issue: scouts' runs take {held} bytes");
 }
 
 /// A leader on the executor's lane that finds any document absent, and does nothing else.

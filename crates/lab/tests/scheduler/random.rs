@@ -7,6 +7,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewell_executor::Config;
+use tidewell_model::budget::Budget;
 use tidewell_model::index::{Ask, Key, Page};
 use tidewell_model::request::{LoadFault, QueryCall, Request, Selection};
 use tidewell_model::run::ListQuery;
@@ -210,6 +211,7 @@ impl Dice {
     fn setup(&mut self, seed: u64) -> Setup {
         let executor = Config {
             memory_budget: self.pick(&[1, 12_000, 1 << 30]),
+            budget: Budget::new([0, 30_000, 256 << 20][seed as usize % 3]),
             loads_in_flight: self.pick(&[1, 4096]),
             idle_after: self.pick(&[5, 100, 2_000]),
             ..Config::new(0, 0)

@@ -229,7 +229,8 @@ impl World {
     fn boot(&mut self, id: NodeId) -> Node {
         let boot = self.rng.random();
         let runner = ScriptedRunner::new(self.setup.room, self.library.script(true));
-        let mut executor = Executor::new(Config { boot, ..self.setup.executor.clone() }, runner);
+        let budget = tidewell_model::budget::Budget::new(self.setup.executor.budget.bytes());
+        let mut executor = Executor::new(Config { boot, budget, ..self.setup.executor.clone() }, runner);
         executor.learn(&route());
         Node { id, boot, executor, paused_until: 0, errands: Vec::new(), draining: false }
     }

@@ -1,6 +1,7 @@
-//! Ids, values, limits, errors and time.
+//! Ids, values, limits, errors, time and the budget of memory.
 
 pub mod backoff;
+pub mod budget;
 pub mod compressor;
 pub mod error;
 pub mod event_error;

@@ -269,7 +269,7 @@ impl<R: Runner, S: View + Send + Sync + 'static> Lane<R, S> {
         executor.visit(now, self.me, self.feeds.drain(..));
     }
 
-    /// Passes messages from the executor to the leaders, and back. True if the executor got any.
+    /// Passes messages from the executor to the leaders, and back. True if the executor got any, or other work.
     fn exchange(&mut self, now: Now) -> bool {
         let mut passing = std::mem::take(&mut self.passing);
         if let Some(executor) = &mut self.executor {
@@ -282,7 +282,7 @@ impl<R: Runner, S: View + Send + Sync + 'static> Lane<R, S> {
         }
         let has_news = self.pass(now, &mut passing);
         self.passing = passing;
-        has_news
+        has_news || self.executor.as_ref().is_some_and(Executor::has_new_work)
     }
 
     /// True if any of the messages was for this lane.

@@ -10,6 +10,7 @@
 use std::collections::BTreeMap;
 use std::sync::Weak;
 
+use tidewell_model::budget::Kind;
 use tidewell_model::load::{Load, LoadBatch, Loaded, Page};
 use tidewell_model::prefetch::prefetch;
 use tidewell_model::request::{Request, Response};
@@ -17,7 +18,7 @@ use tidewell_model::run::Runner;
 use tidewell_model::wave::{DerivedUpdate, IdRange};
 use tidewell_model::{DocId, Json, Seq, Text, mark};
 
-use super::pipeline::{Fetch, Pipeline, Stored};
+use super::pipeline::{Fetch, PAGES_BYTES, Pipeline, Stored};
 use super::upkeep::Halt;
 use crate::cache::{Cache, CellIx, JobId};
 use crate::context::{BuildLoad, Context, Purpose};
@@ -96,7 +97,10 @@ impl Builds {
                 cache.set_stored(ix, value.as_ref().map(|it| Ok(row_of(it))), seq);
             }
         }
-        self.in_flight().for_each(|it| (it.stored, it.may_load) = (Stored::All, true));
+        self.in_flight().for_each(|it| {
+            (it.stored, it.may_load, it.sent_bytes) = (Stored::All, true, 0);
+            it.fit_grant();
+        });
     }
 
     pub fn in_flight(&mut self) -> impl Iterator<Item = &mut Pipeline> {
@@ -144,6 +148,7 @@ impl Deriver<'_> {
             .advance_round(cx, id, index, round_bytes)
             .and_then(|()| self.send_errands(cx, runner, id, index, budget))
             .and_then(|()| self.load_pages(cx, id, index, budget));
+        self.graph.pipeline(index).fit_grant();
         if let Err(halt) = moved {
             return halt;
         }
@@ -161,6 +166,9 @@ impl Deriver<'_> {
         let Some((after, limit)) = pipeline.after.clone().zip(pipeline.page_limit(budget)) else {
             return Ok(());
         };
+        if !pipeline.has_begun_pages() && !self.may_load_pages(cx, id, index)? {
+            return Ok(());
+        }
         let rows = Rows::of(&self.view.cache()[index].id);
         let above = Some(rows.row(Section::Entries, &after).as_str().into());
         let entries = IdRange { above, ..rows.range(Section::Entries, "") };
@@ -189,6 +197,21 @@ impl Deriver<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Without a grant for more, a build works off what it has, and then waits in line. So builds take turns.
+    fn may_load_pages(&mut self, cx: &Context, id: JobId, index: CellIx) -> Result<bool, Halt> {
+        let pipeline = self.graph.pipeline(index);
+        let held = pipeline.stage_bytes();
+        if held > 0 {
+            let grant =
+                pipeline.grant.get_or_insert_with(|| self.view.lease().account(cx).empty(Kind::Builds));
+            return Ok(!grant.is_overdraft() && grant.cover(held + PAGES_BYTES));
+        }
+        pipeline.grant = None;
+        let grant = self.scheduler.grant_for_output(self.view, cx, id, (Kind::Builds, PAGES_BYTES), false);
+        pipeline.grant = grant.map_err(|_| Halt::Settled)?;
+        Ok(true)
     }
 
     fn take_scanned(&mut self, index: CellIx, source: usize, mut page: Page<(DocId, Json)>) {
@@ -276,6 +299,7 @@ impl Deriver<'_> {
             .extend(round.rows.into_iter().map(|(id, value)| DerivedUpdate::Row { id, value }));
         let pipeline = self.graph.pipeline(index);
         (pipeline.stored, pipeline.has_ended) = (Stored::NotSent, round.last.is_none());
+        pipeline.sent_bytes = round.bytes;
         let state = Json::of(&(&pipeline.code, round.last));
         let row = Rows::of(&self.view.cache()[index].id).row(Section::State, "");
         let bytes = round.bytes + self.graph.set_row(self.view, &row, Some(state));

@@ -8,15 +8,18 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 
+use tidewell_model::budget::Grant;
 use tidewell_model::load::Page;
 use tidewell_model::{DocId, Json, Text, mark};
 
 use crate::errands::build::{DoneBuildErrand, Item, Made};
 use crate::index::known_totals::{KnownTotals, Total};
 use crate::index::{BATCH_BYTES, FIRST_BATCH, MOST_BATCH};
-use crate::size::Size;
+use crate::size::{MIB, Size};
 
 const MOST_PAGE: usize = 4_096;
+/// What a page of documents and one of entries count for until they have come.
+pub(super) const PAGES_BYTES: usize = 4 * MIB;
 /// What a row takes in memory beyond its text, as a multiple of that.
 const MEMORY_PER_BYTE: usize = 3;
 
@@ -110,6 +113,10 @@ pub struct Pipeline {
     /// How many items an errand takes, and what one has lately weighed with its rows.
     batch: usize,
     item_bytes: Option<usize>,
+    /// Of the last round, until it is stored.
+    pub sent_bytes: usize,
+    /// For its stages, and for the pages that it has asked for.
+    pub grant: Option<Grant>,
 }
 
 impl Pipeline {
@@ -128,20 +135,38 @@ impl Pipeline {
             has_ended,
             batch,
             item_bytes,
+            sent_bytes: 0,
+            grant: None,
         }
     }
 
     pub(super) fn memory(&self) -> usize {
+        self.known.bytes() + MEMORY_PER_BYTE * self.stage_bytes()
+    }
+
+    pub(super) fn stage_bytes(&self) -> usize {
         let pages = self.sources.iter().filter_map(|it| it.page.as_ref()).map(|page| page.items.len());
         let pages = pages.sum::<usize>() * self.item_bytes.unwrap_or(0);
-        self.known.bytes()
-            + MEMORY_PER_BYTE
-                * (pages + self.part_bytes() + self.round.as_ref().map_or(0, |round| round.bytes))
+        pages + self.part_bytes() + self.round.as_ref().map_or(0, |round| round.bytes) + self.sent_bytes
+    }
+
+    pub(super) fn has_begun_pages(&self) -> bool {
+        self.sources.iter().any(|it| it.page.is_some() || !matches!(it.fetch, Fetch::Due))
+    }
+
+    /// Gives back what the pages turn out not to need, and what has been stored.
+    pub(super) fn fit_grant(&mut self) {
+        let awaits_pages =
+            self.sources.iter().any(|it| matches!(it.fetch, Fetch::Asked(_)) && it.page.is_none());
+        let bytes = self.stage_bytes() + if awaits_pages { PAGES_BYTES } else { 0 };
+        self.grant.take_if(|_| bytes == 0);
+        self.grant.iter_mut().for_each(|grant| grant.set(bytes));
     }
 
     fn part_bytes(&self) -> usize {
         let usual = self.item_bytes.unwrap_or(0);
         let bytes = self.parts.iter().map(|part| match part {
+            Part::Waiting(items) if usual == 0 => items.size(),
             Part::Waiting(items) => items.len() * usual,
             Part::Away { items, bytes, .. } => (items * usual).max(*bytes),
             Part::Made(made) => made.item_bytes + made.bytes,
@@ -151,13 +176,12 @@ impl Pipeline {
 
     /// How many ids the next pages may have, if the parts are to stay within `budget`. `None` if it is too early for them.
     pub(super) fn page_limit(&self, budget: usize) -> Option<usize> {
-        let has_begun = self.sources.iter().any(|it| it.page.is_some() || !matches!(it.fetch, Fetch::Due));
         let is_below_cap = || match self.item_bytes {
             Some(_) => self.part_bytes() <= budget / 2 && !self.has_waiting_items(),
             None => self.parts.is_empty(),
         };
         let limit = self.item_bytes.map_or(MOST_BATCH.into(), |bytes| (budget / 2 / bytes).max(self.batch));
-        (has_begun || self.may_load && is_below_cap())
+        (self.has_begun_pages() || self.may_load && is_below_cap())
             .then_some(limit.min(MOST_PAGE) / self.batch * self.batch)
     }
 

@@ -212,7 +212,7 @@ impl Deriver<'_> {
             return Ok(ids);
         }
         if owner == id {
-            return Err(self.end_batch(id, index));
+            return Err(self.end_batch(cx, id, index));
         }
         self.scheduler.end_job(self.view, id);
         Err(Halt::Settled)
@@ -354,7 +354,7 @@ impl Deriver<'_> {
         self.scheduler.line_up_first(id);
     }
 
-    fn end_batch(&mut self, id: JobId, index: CellIx) -> Halt {
+    fn end_batch(&mut self, cx: &Context, id: JobId, index: CellIx) -> Halt {
         if self.graph.rows.bytes >= UNSENT_BYTES {
             self.stall(id, index);
             return Halt::Settled;
@@ -379,6 +379,9 @@ impl Deriver<'_> {
         let row_bytes: usize = changed.iter().map(|(row, value)| row.size() + value.size()).sum();
         if row_bytes > BATCH_BYTES {
             self.view.node(index).batch = (BATCH_BYTES * batch.docs.len() / row_bytes).max(1) as u16;
+        }
+        if self.puts_off(cx, id, row_bytes) {
+            return Halt::Settled;
         }
         let is_gone = batch.is_last && self.view.cache()[index].indexed_range().is_none();
         if is_gone {

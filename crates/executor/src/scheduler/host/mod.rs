@@ -18,7 +18,7 @@ use tidewell_model::wave::{DerivedValue, IdRange};
 use tidewell_model::{DocId, Epoch, EventError, Json, limits, mark};
 
 use super::Scheduler;
-use super::attempt::{Attempt, HeldSpans, over_limit};
+use super::attempt::{Attempt, HeldSpans, KEPT_ITEM_BYTES, over_limit};
 use super::job::Task;
 use crate::cache::downstream::downstream;
 use crate::cache::listing::{range_of, range_read};
@@ -376,7 +376,10 @@ impl Host for RunHost<'_> {
         if value.is_some() {
             self.attempt.found_empty.if_used(|found_empty| found_empty.remove(&id));
         }
-        self.attempt.writes.insert(id, value);
+        let place_bytes = KEPT_ITEM_BYTES + id.size();
+        self.attempt.write_bytes += place_bytes + value.size();
+        self.attempt.write_bytes -=
+            self.attempt.writes.insert(id, value).map_or(0, |old| place_bytes + old.size());
         self.attempt.write_count += 1;
     }
 
