@@ -311,10 +311,11 @@ impl Calls {
             let (mut caller, mut roll_call) = (lane.caller.lock(), self.roll_call.lock());
             caller.retain(|waiter| waiter.turn.is_some() || !waiter.answer.is_closed());
             let lateness = caller.lateness(now);
-            caller.abandon(|waiter, space, copies| {
-                roll_call.is_hopeless(now, waiter.since + lateness, copies, |copy| {
-                    questions.push((copy, space.clone()))
-                })
+            caller.abandon(|waiter, space, route| {
+                let (since, mut ask) =
+                    (waiter.since + lateness, |copy| questions.push((copy, space.clone())));
+                roll_call.seek_leader(now, since, route, &mut ask);
+                roll_call.is_hopeless(now, since, &route.replicas, ask)
             })
         };
         for (copy, space) in questions {

@@ -3,16 +3,18 @@
 //! Only a broken link counts, never a slow answer. A link breaks a second after something sent on it has gone
 //! unheard, so a call that is slow has every copy of its shard called at once, and their seconds pass together.
 //!
-//! The answers also tell of a new leader. So while one copy keeps its own back, the others are asked again and again.
+//! The answers also tell of a new leader. So while a leader keeps its own back, each of its shards' other copies is
+//! asked again and again.
 //!
 //! Overload makes all calls slow, so a copy that is merely late is not called again before it has answered.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewell_model::{Millis, NodeId};
+use tidewell_model::routing::Route;
+use tidewell_model::{Millis, NodeId, ShardId};
 
 const CALL_AFTER: Millis = 200;
-/// For a copy that has answered, while another may be silent.
+/// For a shard whose leader may be silent.
 const CALL_FOR_NEWS_AFTER: Millis = 100;
 /// For a copy that has already been called since the call began.
 const CALL_AGAIN_AFTER: Millis = 2_000;
@@ -27,6 +29,8 @@ pub struct RollCall {
     broke_at: BTreeMap<NodeId, Millis>,
     called_at: BTreeMap<NodeId, Millis>,
     awaited: BTreeSet<NodeId>,
+    /// When these shards' followers were last asked who leads.
+    sought_at: BTreeMap<ShardId, Millis>,
 }
 
 impl RollCall {
@@ -40,6 +44,18 @@ impl RollCall {
         self.awaited.remove(&node);
     }
 
+    /// For a call that began at `since`. An answer tells of one shard only, and a silent machine has led many.
+    pub fn seek_leader(&mut self, now: Millis, since: Millis, route: &Route, ask: impl FnMut(NodeId)) {
+        let is_overdue =
+            |copy: &NodeId| self.awaited.contains(copy) && now >= self.called_at[copy] + CALL_FOR_NEWS_AFTER;
+        let is_due = self.sought_at.get(&route.shard).is_none_or(|at| now >= at + CALL_FOR_NEWS_AFTER);
+        if now >= since + CALL_AFTER && is_due && route.leader.is_some_and(|it| is_overdue(&it)) {
+            route.replicas.iter().copied().filter(|it| !self.awaited.contains(it)).for_each(ask);
+            self.sought_at.retain(|_, at| now < *at + CALL_FOR_NEWS_AFTER);
+            self.sought_at.insert(route.shard, now);
+        }
+    }
+
     /// Whether to refuse a call that began at `since`. `ask` must send the copy something that it answers.
     pub fn is_hopeless(
         &mut self,
@@ -51,12 +67,9 @@ impl RollCall {
         if now < since + CALL_AFTER {
             return false;
         }
-        let awaits_news =
-            copies.iter().any(|copy| self.awaited.contains(copy) && !self.broke_at.contains_key(copy));
         for &copy in copies {
             let is_news = |at| at < since || self.broke_at.contains_key(&copy);
             let gap = |at| match self.awaited.contains(&copy) {
-                false if awaits_news => CALL_FOR_NEWS_AFTER,
                 false if is_news(at) => CALL_AFTER,
                 _ => CALL_AGAIN_AFTER,
             };
@@ -99,6 +112,21 @@ mod tests {
         assert_eq!(fate(&[], &[]), (None, 9), "slow copies are not cut off");
         assert_eq!(fate(&[3], &[]).0, None, "nor are they beside a dead one");
         assert_eq!(fate(&[2, 3], &[2]).0, None, "a link that broke earlier may work again");
+    }
+
+    #[test]
+    fn the_followers_of_each_shard_of_a_silent_leader_are_asked_who_leads() {
+        let (mut roll_call, mut asked) = (RollCall::default(), BTreeMap::<_, u32>::new());
+        for now in (0..1_000).step_by(50) {
+            COPIES[1..].iter().for_each(|&copy| roll_call.on_answer(copy));
+            for shard in [1, 2, 1, 3] {
+                let (range, replicas) = (tidewell_model::storage::HashRange::ALL, COPIES.into());
+                let route = Route { shard, range, generation: 1, replicas, term: 1, leader: Some(COPIES[0]) };
+                roll_call.seek_leader(now, 0, &route, |copy| *asked.entry((shard, copy)).or_default() += 1);
+                roll_call.is_hopeless(now, 0, &COPIES, drop);
+            }
+        }
+        assert_eq!(Vec::from_iter(asked.into_values()), [7; 6]);
     }
 
     #[test]

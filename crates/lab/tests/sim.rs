@@ -362,6 +362,21 @@ fn known_issue_posts_wait_two_seconds_for_a_silent_machine() {
 }
 
 #[test]
+fn a_store_whose_link_is_choked_soon_leads_nothing_and_gets_nothing_back_meanwhile() {
+    let run = |seed| std::thread::spawn(move || tidewell_lab::sim::run_choked_link(seed));
+    for (seed, run) in [0, 1, 2].map(run).into_iter().enumerate() {
+        println!("seed {seed}: {:?}", run.join().unwrap().unwrap().counts);
+    }
+}
+
+#[test]
+fn no_leadership_moves_while_all_stores_are_overloaded() {
+    for seed in 0..2 {
+        tidewell_lab::sim::run_overload_everywhere(seed).unwrap();
+    }
+}
+
+#[test]
 fn a_saturated_fleet_serves_again_once_its_load_has_fallen() {
     let (failed, longest_wait) =
         served(6, 40, tidewell_lab::sim::Trouble::Overload(60, Duration::from_secs(10)));

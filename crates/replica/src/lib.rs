@@ -17,6 +17,7 @@ mod holds;
 mod imports;
 mod jobs;
 mod key;
+mod lateness;
 mod layout;
 mod leader;
 mod log;

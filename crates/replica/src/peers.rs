@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use tidewell_model::{BootId, Millis, NodeId, ShardId};
 
+use crate::lateness::Lateness;
 use crate::marker::BatchId;
 use crate::starts::Start;
 use crate::turns::{Condition, MAX_RETRACTIONS, Others};
@@ -20,6 +21,7 @@ pub(crate) const IN_COMPANY: Millis = Millis::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum PeerChange {
+    /// Or it has become stale: see `lateness.rs`.
     FellSilent,
     Returned,
     /// Its process has ended, whether or not another has taken its place.
@@ -33,18 +35,21 @@ struct Peer {
     silent: bool,
     condition: Condition,
     sent_since_beat: bool,
+    lateness: Lateness,
 }
 
 struct Envelope {
     bytes: Vec<u8>,
     due: Millis,
+    /// As its header says.
+    synced: u64,
 }
 
 impl Envelope {
     fn new(own: Header, to: Option<&Peer>) -> Self {
         let (mut bytes, heard) = (Vec::with_capacity(256), to.and_then(|peer| peer.reached));
         wire::start_envelope(Header { heard: heard.unwrap_or_default(), ..own }, &mut bytes);
-        Self { bytes, due: IN_COMPANY }
+        Self { bytes, due: IN_COMPANY, synced: own.synced }
     }
 
     fn is_due(&self, now: Millis) -> bool {
@@ -86,11 +91,12 @@ impl Peers {
                 silent: false,
                 condition: Condition::default(),
                 sent_since_beat: false,
+                lateness: Lateness::default(),
             });
         }
     }
 
-    pub fn hear(&mut self, node: NodeId, header: Header, now: Millis) -> Option<PeerChange> {
+    pub fn hear(&mut self, node: NodeId, header: Header, bytes: usize, now: Millis) -> Option<PeerChange> {
         if header.condition.has_bad_file {
             self.with_bad_files.insert(node, header.vouch());
         } else {
@@ -98,11 +104,15 @@ impl Peers {
         }
         let peer = self.peers.get_mut(&node)?;
         (peer.heard, peer.condition) = (now, header.condition);
+        let was_stale = peer.lateness.is_stale();
+        let repeated = (header.heard.boot == self.own.start.boot).then_some(header.heard.token);
+        peer.lateness.on_heard(repeated, bytes, now);
         let was_silent = std::mem::take(&mut peer.silent);
         let boot = header.start.boot;
         let before = peer.reached.filter(|known| known.boot == boot).map_or(0, |known| known.token);
         match peer.reached.replace(BatchId { boot, token: before.max(header.synced) }) {
             Some(known) if known.boot != boot => Some(PeerChange::Ended),
+            _ if peer.lateness.is_stale() && !was_stale => Some(PeerChange::FellSilent),
             known => (known.is_none() || was_silent).then_some(PeerChange::Returned),
         }
     }
@@ -136,6 +146,19 @@ impl Peers {
 
     pub fn is_silent(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.silent)
+    }
+
+    pub fn is_stale(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.lateness.is_stale())
+    }
+
+    pub fn is_prompt(&self, node: NodeId, delay: Millis, now: Millis) -> bool {
+        self.peers.get(&node).is_some_and(|it| !it.silent && it.lateness.at(now) < delay)
+    }
+
+    /// Those that are heard, but only with this much delay.
+    pub fn late_by(&self, delay: Millis, now: Millis) -> impl Iterator<Item = NodeId> {
+        self.peers.iter().filter(move |(_, it)| !it.silent && it.lateness.at(now) >= delay).map(|it| *it.0)
     }
 
     /// Whether `node` has no bad file, or still stands by what it said of a copy.
@@ -241,8 +264,10 @@ impl Peers {
             return Vec::new();
         }
         let mut envelopes = std::mem::take(&mut self.full);
-        let due = self.open.extract_if(.., |_, envelope| envelope.is_due(now));
-        envelopes.extend(due.map(|(to, envelope)| (to, envelope.bytes.into())));
+        for (to, envelope) in self.open.extract_if(.., |_, envelope| envelope.is_due(now)) {
+            self.peers.entry(to).and_modify(|peer| peer.lateness.on_sent(envelope.synced, now));
+            envelopes.push((to, envelope.bytes.into()));
+        }
         envelopes
     }
 }

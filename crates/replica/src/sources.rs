@@ -91,8 +91,9 @@ pub(crate) struct Sources {
     /// For those that are needed, while the [`Pace`] has no room.
     budget_bytes: i64,
     chunks_sent: u64,
-    /// One chunk is read at a time.
-    is_reading: bool,
+    /// Whose chunks are being read. That is one at a time, so that each counts against the budget of the next, unless the
+    /// [`Pace`] is pressed: the reader would then wait for this busy thread between any two.
+    reading: Vec<Recipient>,
     pub jobs: Vec<RowsJob>,
 }
 
@@ -138,9 +139,10 @@ impl Sources {
         let needed = self.transfers.iter().enumerate().filter(|(_, it)| it.is_needed).take(MAX_SENDING);
         let needed = needed.filter(|_| self.budget_bytes > 0 || pace.has_room());
         let others = self.transfers.iter().enumerate().take(MAX_SENDING).filter(|_| pace.has_room());
-        let waiting = needed.chain(others).filter(|(_, it)| it.wanted.is_some());
+        let waiting =
+            needed.chain(others).filter(|(_, it)| it.wanted.is_some() && !self.reading.contains(&it.to));
         let next = waiting.min_by_key(|(_, transfer)| transfer.turn).map(|(at, _)| at);
-        next.filter(|_| !self.is_reading)
+        next.filter(|_| self.reading.len() < if pace.is_pressed() { MAX_SENDING } else { 1 })
     }
 
     pub fn has_work(&self, pace: &Pace) -> bool {
@@ -157,14 +159,15 @@ impl Sources {
         }
         let Some(state) = state.clone() else { return self.give_up(context, to) };
         self.chunks_sent += 1;
-        (*turn, self.is_reading) = (self.chunks_sent, true);
+        *turn = self.chunks_sent;
+        self.reading.push(to);
         let (max_bytes, is_packed) = (pull.window.bytes(&context.config), context.version >= SIXTH);
         self.jobs.push(RowsJob { state, read: Some(Order { to, pull, max_bytes, is_packed }) });
     }
 
     /// The error names a group whose rows cannot be read.
     pub fn on_read<T>(&mut self, context: &mut Context<T>, read: RowsRead) -> Result<(), ShardId> {
-        self.is_reading = false;
+        self.reading.retain(|&it| it != read.to);
         let Some(transfer) = self.transfers.iter_mut().find(|transfer| transfer.to == read.to) else {
             return Ok(());
         };
@@ -175,7 +178,7 @@ impl Sources {
         // A slow read is asked for again meanwhile.
         transfer.wanted.take_if(|wanted| *wanted == chunk.pull);
         self.budget_bytes = (self.budget_bytes - bytes_read as i64).max(-(bytes_read as i64));
-        context.pace.spend(bytes_read);
+        context.pace.spend(&context.config, &chunk.record.layout, bytes_read);
         context.peers.send(read.to.node, read.to.group, &Message::Chunk(chunk));
         Ok(())
     }

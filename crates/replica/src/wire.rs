@@ -105,6 +105,10 @@ pub(crate) enum Message {
     LaterCopies(Box<LaterCopies>),
     /// The leader needs a spare follower's answers after all.
     CallIn,
+    /// From version 7. The leader of this term has stepped down, and the others are to elect one of themselves.
+    Abdication {
+        term: u64,
+    },
 }
 
 /// What a store knows of the shards that have split off from a range.

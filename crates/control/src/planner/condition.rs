@@ -12,10 +12,14 @@ use crate::protocol::{Activity, Appetite};
 pub(super) const ROOMY: f64 = 0.65;
 /// Or once it has had this much slack for a while, which is twice as long after each further relief.
 const AT_EASE: f64 = 0.24;
+/// One of these parts passes during the lag itself.
+const RECOVERY_PER_LAG: Millis = 3;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Condition {
     boot: BootId,
+    /// Since it was last missed.
+    pub up_for: Millis,
     /// The share of the time in which its cores have lately been busy, and the share in which they ran this process.
     pub busy: f64,
     pub own_busy: f64,
@@ -28,7 +32,7 @@ pub(super) struct Condition {
     pub full_for: Millis,
     pub spell: Spell,
     theft: Theft,
-    /// For so much longer, it has too lately been overloaded to relieve another.
+    /// For so much longer, it has too lately been overloaded, or behind its leaders, to be handed a shard.
     pub recovers_for: Millis,
     relieved_until: Option<Millis>,
     /// The spells in which it has been relieved, and for how much longer it has since been at ease than not.
@@ -55,18 +59,19 @@ impl Condition {
         if self.boot != boot {
             *self = Self { boot, busy, own_busy, is_filling: self.is_filling, ..Self::default() };
         }
+        self.up_for += elapsed;
         self.busy = smoothed(self.busy, busy, elapsed);
         self.own_busy = smoothed(self.own_busy, own_busy, elapsed);
         self.slack = f64::from(activity.remarks.slack) / 1e3;
         let appetite = activity.appetite();
-        self.spell.observe(elapsed, appetite, activity.remarks.strain, patience);
+        self.spell.observe(elapsed, appetite, &activity.remarks, patience);
         self.theft.observe(activity.remarks.stolen, patience);
         self.waited_for = match appetite {
             Appetite::Overloaded => (self.waited_for + elapsed).min(policy.lasting),
             Appetite::Sated | Appetite::Willing => self.waited_for.saturating_sub(elapsed),
         };
         self.recovers_for = match appetite {
-            Appetite::Overloaded => policy.rest,
+            Appetite::Overloaded => self.recovers_for.max(policy.rest),
             Appetite::Sated | Appetite::Willing => self.recovers_for.saturating_sub(elapsed),
         };
         self.at_ease_for = match self.slack >= AT_EASE {
@@ -76,6 +81,11 @@ impl Condition {
         self.relieved_until.take_if(|_| self.at_ease_for >= (policy.lasting / 4) << self.reliefs);
         self.sated_for = if appetite == Appetite::Willing { 0 } else { self.sated_for + elapsed };
         self.full_for = if activity.room == Some(0) { self.full_for + elapsed } else { 0 };
+    }
+
+    /// Most of its copies have not kept up for so long. A store that cannot follow cannot lead, however idle it is.
+    pub fn note_lag(&mut self, elapsed: Millis, policy: &Policy) {
+        self.recovers_for = (self.recovers_for + RECOVERY_PER_LAG * elapsed).min(policy.lasting / 2);
     }
 
     /// It has been relieved of work, and gets more only to relieve another.

@@ -194,7 +194,7 @@ fn into_zone(subject: &Subject, fleet: &Fleet) -> Option<Order> {
 /// copies only what was lost.
 fn into_team(subject: &Subject, fleet: &Fleet) -> Option<Order> {
     let old = fleet.stores(&subject.route.replicas);
-    if old.iter().all(|it| it.team == old[0].team) || !old.iter().all(|it| fleet.is_whole(it.team)) {
+    if subject.is_in_one_team(fleet) || !old.iter().all(|it| fleet.is_whole(it.team)) {
         return None;
     }
     let mates = |store: &Store| Vec::from_iter(old.iter().copied().filter(|it| it.team == store.team));

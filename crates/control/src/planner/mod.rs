@@ -253,14 +253,20 @@ impl Planner {
         self.conditions.retain(|&node, _| atlas.node(node).is_some());
         self.sheds_until.retain(|_, until| now < *until);
         self.patience.fade(elapsed);
-        let mut has_no_team = false;
+        let (mut has_no_team, laggards) = (false, self.laggards(now, roll));
         for store in atlas.stores() {
-            let Some((activity, stamp)) = roll.activity(now, store).zip(roll.stamp(store)) else { continue };
+            let Some((activity, stamp)) = roll.activity(now, store).zip(roll.stamp(store)) else {
+                self.conditions.entry(store).and_modify(|it| it.up_for = 0);
+                continue;
+            };
             if !self.conditions.contains_key(&store) && activity.copies == 0 {
                 self.gathers_until = now + GATHERING;
             }
             let condition = self.conditions.entry(store).or_default();
             condition.observe(elapsed, stamp.boot, activity, &self.policy, &mut self.patience);
+            if laggards.contains(&store) {
+                condition.note_lag(elapsed, &self.policy);
+            }
             has_no_team |= atlas.team(store).is_none() && atlas.node_count() >= LEAST_STORES;
         }
         let may_seat = has_no_team && now >= self.gathers_until && now >= self.waits_for_lost_until;
@@ -270,6 +276,20 @@ impl Planner {
             .filter(|it| has_waited || !it.has_outage())
             .map(|fleet| teams::seat(&fleet, atlas))
             .unwrap_or_default()
+    }
+
+    /// The stores that are behind in most of the groups in which they vote and follow.
+    fn laggards(&self, now: Millis, roll: &Roll) -> BTreeSet<NodeId> {
+        let mut balances = HashMap::<NodeId, i64>::default();
+        let known = self.groups.values().filter(|it| roll.is_recent(now, it.heard_at) && !it.is_unsure());
+        for ShardReport { route, caught_up, learners, .. } in known.map(|it| &it.report) {
+            for node in
+                route.replicas.iter().filter(|&&it| Some(it) != route.leader && !learners.contains(&it))
+            {
+                *balances.entry(*node).or_default() += if caught_up.contains(node) { 1 } else { -1 };
+            }
+        }
+        balances.into_iter().filter(|it| it.1 < 0).map(|it| it.0).collect()
     }
 
     /// Puts every group on the fleet's scales. `None` until it is known which stores are up.

@@ -3,7 +3,7 @@
 
 use tidewell_model::Millis;
 
-use crate::protocol::Appetite;
+use crate::protocol::{Appetite, Remarks};
 
 /// How long work waits, in milliseconds, times the seconds for which it does.
 type Harm = f64;
@@ -23,12 +23,16 @@ const OVER_AFTER: Millis = 3_000;
 
 /// A theft of so many thousandths has passed once it has halved.
 const LEAST_THEFT: u16 = 100;
+/// As a mean over some seconds. Such spells last for half a minute or more, and each does more harm than a handover.
+const HEAVY_THEFT: u16 = 300;
 
 /// The time since a store was last calm.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Spell {
     harm: Harm,
     calm_for: Millis,
+    /// What its host takes from it now.
+    stolen: u16,
     /// The harm when it last had the chance of a first handover. Without one, all stores were slow, and there was no choice.
     withstood: Harm,
     /// The harm at its last handover.
@@ -36,8 +40,15 @@ pub(super) struct Spell {
 }
 
 impl Spell {
-    pub fn observe(&mut self, elapsed: Millis, appetite: Appetite, strain: u16, patience: &mut Patience) {
-        self.harm += f64::from(strain) * elapsed as f64 / 1e3;
+    pub fn observe(
+        &mut self,
+        elapsed: Millis,
+        appetite: Appetite,
+        remarks: &Remarks,
+        patience: &mut Patience,
+    ) {
+        self.harm += f64::from(remarks.strain) * elapsed as f64 / 1e3;
+        self.stolen = remarks.stolen;
         self.calm_for = if appetite == Appetite::Willing { self.calm_for + elapsed } else { 0 };
         if self.calm_for >= OVER_AFTER {
             patience.learned = patience.learned.max(MARGIN * std::mem::take(self).withstood).min(MOST);
@@ -81,7 +92,7 @@ impl Patience {
     }
 
     pub fn is_worn_out_by(self, spell: &Spell) -> bool {
-        let patience = self.learned.max(LEAST);
+        let patience = if spell.stolen >= HEAVY_THEFT { LEAST } else { self.learned.max(LEAST) };
         let further = |harm: Harm| (harm + FURTHER * patience).min(harm.max(MOST) + FURTHER * LEAST);
         spell.harm >= spell.relieved_at.map_or(patience, further)
     }

@@ -2,14 +2,16 @@
 
 use std::cmp::Reverse;
 
-use tidewell_model::NodeId;
 use tidewell_model::cluster_history::Reason;
+use tidewell_model::{Millis, NodeId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::fleet::{Fleet, Scale, Store};
 use super::subject::{Subject, Wish};
 use crate::COPIES;
 
+/// A store that is back reaches the controller before its leaders have said so. It must not be shunned for that.
+const HEARD_BY_ALL: Millis = 5_000;
 const LARGE_CONTROL_GROUP: usize = 5;
 /// The control group grows at this many machines, and shrinks again below half of it.
 const LARGE_CLUSTER_MACHINES: usize = 20;
@@ -22,7 +24,9 @@ pub(super) fn repair(subject: &Subject, fleet: &Fleet, waits_for_lost: bool) -> 
     let is_caught_up = |it: &Store| report.caught_up.contains(&it.id);
     let is_new = |it: &Store| !subject.route.replicas.contains(&it.id);
     let reason_to_leave = |it: &Store| match it {
-        _ if is_lost(it) && !waits_for_lost => Some(if it.is_up { Reason::Stuck } else { Reason::Loss }),
+        _ if is_lost(it) && !waits_for_lost => {
+            Some(if it.is_up && it.condition.up_for >= HEARD_BY_ALL { Reason::Stuck } else { Reason::Loss })
+        }
         _ if it.is_draining => Some(Reason::Retirement),
         _ => (it.is_dedicated && !subject.is_control()).then_some(Reason::Control),
     };

@@ -126,9 +126,10 @@ impl<'a> Round<'a> {
     pub fn shape(&mut self, layout: &Layout, may_start: bool) {
         let has_urgent_copies = !self.waiting.is_empty();
         let mut subjects = self.free();
-        // The heaviest stores give first, and quiet shards are the cheapest to move.
+        // Shards that are to go back to their teams fill a store by themselves, so they count first. Then the heaviest
+        // stores give first, and quiet shards are the cheapest to move.
         let held = |it: &Subject| it.route.leader.map(|node| self.fleet.store(node).weight(Scale::Copies));
-        subjects.sort_by_cached_key(|it| (Reverse(held(it)), it.load()));
+        subjects.sort_by_cached_key(|it| (it.is_in_one_team(&self.fleet), Reverse(held(it)), it.load()));
         self.waiting.extend(subjects.iter().filter(|it| it.group.is_unsure()).map(|it| it.route.shard));
         subjects.retain(|it| it.is_sound(&self.fleet));
         subjects.retain(|subject| {
@@ -154,12 +155,16 @@ impl<'a> Round<'a> {
         let is_split = matches!(wish.0, Order::Split(_)) && subject.load() > 0;
         let successor =
             subject.after(Some(&wish.0)).1.filter(|&it| is_split || Some(it) != subject.route.leader);
-        let is_settling = successor
-            .map(|node| self.fleet.store(node))
-            .is_some_and(|it| it.appetite != Appetite::Willing && it.condition.sated_for < SETTLING_AT_WORST);
+        let is_settling = successor.map(|node| self.fleet.store(node)).is_some_and(|it| {
+            (it.appetite != Appetite::Willing || it.condition.recovers_for > 0)
+                && it.condition.sated_for < SETTLING_AT_WORST
+        });
         if is_time && !is_settling && subject.is_rested(self.now) && subject.has_turn(&self.fleet, &wish.0) {
             self.order(subject, wish);
         } else {
+            if wish.1 == Reason::Team {
+                subject.count_as_done(&mut self.fleet, &wish.0);
+            }
             self.waiting.insert(subject.route.shard);
         }
     }

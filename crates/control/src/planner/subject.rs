@@ -16,10 +16,11 @@ pub(super) const FOLLOWERS_PART: f64 = 0.25;
 /// A change of an empty, idle shard takes one unit of a [`TURN`]. Each of these adds another.
 const BYTES_PER_COST: u64 = 2 << 20;
 const LOAD_PER_COST: u64 = 8;
-/// How many lost copies a store may send or take at once, while its queues do not wait. One copy cannot use all that events
-/// leave, and in a team two stores have all that was lost.
-const REPAIRS_SENT: u64 = 4;
-const REPAIRS_TAKEN: u64 = 2;
+/// How many lost copies a store may send or take at once, however busy it is. They share one pace, and each also spends
+/// seconds waiting for its disk. In a team, two stores have all that was lost.
+const REPAIRS_AT_ONCE: u64 = 4;
+/// And how many others, while the taker's queues do not wait, as after a join or a long absence.
+const MOVES_AT_ONCE: u64 = 2;
 /// A new copy needs this many times its size on the disk, since compaction writes it again.
 const ROOM_FOR_A_REPAIR: u64 = 2;
 /// A move needs more, so that none goes back to a store that has just made room.
@@ -77,6 +78,10 @@ impl<'a> Subject<'a> {
         self.route.replicas.iter().all(is_sound)
     }
 
+    pub fn is_in_one_team(&self, fleet: &Fleet) -> bool {
+        self.route.replicas.windows(2).all(|it| fleet.store(it[0]).team == fleet.store(it[1]).team)
+    }
+
     pub fn fits_as_repair(&self, store: &Store) -> bool {
         store.room > ROOM_FOR_A_REPAIR * self.report.bytes
     }
@@ -114,13 +119,15 @@ impl<'a> Subject<'a> {
         };
         let cost = self.cost(scale);
         let is_repair = matches!(scale, Scale::Copies) && !self.report.lost.is_empty();
-        let charge = |node, cost: u64, at_once| {
-            let is_shared = is_repair && fleet.store(node).appetite == Appetite::Willing;
-            (node, cost.min(if is_shared { TURN / at_once } else { TURN }))
+        let are_willing = others.iter().all(|&node| fleet.store(node).appetite == Appetite::Willing);
+        let at_once = match scale {
+            _ if is_repair => REPAIRS_AT_ONCE,
+            Scale::Copies if are_willing => MOVES_AT_ONCE,
+            Scale::Copies | Scale::Leads => 1,
         };
-        let leader =
-            self.route.leader.map(|node| charge(node, cost * others.len().max(1) as u64, REPAIRS_SENT));
-        (scale, others.into_iter().map(|node| charge(node, cost, REPAIRS_TAKEN)).chain(leader).collect())
+        let charge = |node, copies: usize| (node, TURN.min(cost.min(TURN / at_once) * copies.max(1) as u64));
+        let leader = self.route.leader.map(|node| charge(node, others.len()));
+        (scale, others.into_iter().map(|node| charge(node, 1)).chain(leader).collect())
     }
 
     pub fn stores_have_turn(&self, fleet: &Fleet, order: &Order) -> bool {
@@ -168,10 +175,14 @@ impl<'a> Subject<'a> {
         }
     }
 
-    /// Counts a new order in the fleet's tally.
-    pub fn book(&self, fleet: &mut Fleet, order: &Order) {
+    pub fn count_as_done(&self, fleet: &mut Fleet, order: &Order) {
         self.weigh(fleet, None, -1);
         self.weigh(fleet, Some(order), 1);
+    }
+
+    /// Counts a new order in the fleet's tally.
+    pub fn book(&self, fleet: &mut Fleet, order: &Order) {
+        self.count_as_done(fleet, order);
         self.take_turn(fleet, self.costs(fleet, order));
     }
 

@@ -1,4 +1,4 @@
-//! Where the planner's answer to a fault does harm, or comes late.
+//! The planner's answer to a fault must do no harm, and come in time.
 
 use tidewell_control::Appetite;
 use tidewell_model::cluster::CONTROL_GROUP;
@@ -8,8 +8,7 @@ use crate::repairs::{bystander, loaded};
 
 /// Without its shards the store is idle, and its copies catch up now and then.
 #[test]
-#[should_panic(expected = "known issue: it has been handed")]
-fn known_issue_a_store_that_has_resigned_for_its_choked_link_is_handed_shards_again() {
+fn a_store_whose_copies_keep_falling_behind_is_handed_no_shard_until_that_ends() {
     let mut cluster = loaded(6, 500);
     let choked = store(bystander(&cluster)).id();
     assert!(led_by(&cluster, choked) > 0);
@@ -25,25 +24,42 @@ fn known_issue_a_store_that_has_resigned_for_its_choked_link_is_handed_shards_ag
         cluster.behind.clear();
         cluster.run(2_000);
     }
-    let led = led_by(&cluster, choked);
-    assert!(led == 0, "known issue: it has been handed {led} shards");
+    assert_eq!(led_by(&cluster, choked), 0);
+    cluster.run(90_000);
+    assert_eq!(led_by(&cluster, choked), 8);
 }
 
 /// A copy takes 20 s.
 #[test]
-#[should_panic(expected = "known issue: after three minutes")]
-fn known_issue_busy_stores_take_minutes_to_replace_a_lost_machines_copies() {
-    let left = |appetite| {
+fn a_lost_machines_copies_are_back_within_two_minutes_at_any_load_and_its_return_is_over_within_five() {
+    for appetite in [Appetite::Willing, Appetite::Sated] {
         let mut cluster = loaded(6, 20_000);
         let lost = bystander(&cluster);
-        cluster.appetites = cluster.members.keys().map(|&node| (node, appetite)).collect();
+        let others = cluster.members.keys().filter(|&&node| node != store(lost).id());
+        cluster.appetites = others.map(|&node| (node, appetite)).collect();
         cluster.kill(store(lost).id());
         let held = copies_on(&cluster, lost);
-        cluster.run(180_000);
-        (copies_on(&cluster, lost), held)
-    };
-    assert_eq!(left(Appetite::Willing).0, 0);
-    let (left, held) = left(Appetite::Sated);
-    assert!(left < held);
-    assert!(left == 0, "known issue: after three minutes {left} of {held} copies are still lost");
+        cluster.run(120_000);
+        assert_eq!(copies_on(&cluster, lost), 0, "of {held}, {appetite:?}");
+        assert!(cluster.groups.values().all(|it| it.learners.is_empty()));
+        cluster.start(&store(lost));
+        let took = cluster.settle();
+        assert!(took < 300_000, "{took} ms, {appetite:?}");
+        assert_eq!(copies_on(&cluster, lost), held);
+    }
+}
+
+#[test]
+fn a_store_that_the_controller_hears_before_its_leaders_do_is_not_shunned() {
+    let mut cluster = loaded(6, 2_000);
+    let lost = bystander(&cluster);
+    let held = copies_on(&cluster, lost);
+    cluster.kill(store(lost).id());
+    cluster.run(13_000);
+    cluster.unheard.insert(store(lost).id());
+    cluster.start(&store(lost));
+    cluster.run(4_000);
+    cluster.unheard.clear();
+    cluster.settle();
+    assert_eq!(copies_on(&cluster, lost), held);
 }

@@ -63,20 +63,18 @@ fn a_theft_that_has_passed_teaches_patience_and_one_that_lasts_does_not() {
     assert!(moves(100) == 0 && moves(300) > 0);
 }
 
-/// Its host has stolen before. A lane that refuses keeps its waits about this short: see the test of like name in `store`.
+/// Its host has stolen before. A lane that refuses keeps its waits about this short.
 #[test]
-#[should_panic(expected = "known issue: it keeps its shards")]
-fn known_issue_a_machine_that_loses_half_of_its_cpu_time_is_not_relieved_at_once() {
-    let moves = |length| {
+fn a_machine_that_loses_half_of_its_cpu_time_is_relieved_at_once_however_patient_the_cluster_is() {
+    let moves = |theft| {
         let mut cluster = nine();
-        for (stolen, length) in [(400, 5_000), (100, 5_000), (550, 0)] {
+        for (stolen, length) in [(400, 5_000), (100, 5_000), (theft, 0)] {
             cluster.stolen.insert(store(4).id(), stolen);
             cluster.run(length);
         }
-        spell(&mut cluster, 4, 120, length)
+        spell(&mut cluster, 4, 120, 5_000)
     };
-    assert!(moves(60_000) > 0);
-    assert!(moves(5_000) > 0, "known issue: it keeps its shards");
+    assert!(moves(550) > 0 && moves(200) == 0);
 }
 
 #[test]

@@ -24,7 +24,7 @@ const CALM_AFTER: Millis = 60_000;
 /// Posts a second for each machine.
 const RATE: u32 = 25;
 const LONGEST_CALM_WAIT: Millis = 250;
-const PLAIN: FleetShape = FleetShape {
+pub(super) const PLAIN: FleetShape = FleetShape {
     separate: false,
     start_over: Duration::ZERO,
     slowdown: 1,

@@ -247,11 +247,11 @@ impl<T> Caller<T> {
         );
     }
 
-    /// Ends the calls to spaces that `is_hopeless` picks, given their shards' copies, and returns their notes.
-    pub fn abandon(&mut self, mut is_hopeless: impl FnMut(&T, &Name, &[NodeId]) -> bool) -> Vec<T> {
+    /// Ends the calls to spaces that `is_hopeless` picks, given their shards' routes, and returns their notes.
+    pub fn abandon(&mut self, mut is_hopeless: impl FnMut(&T, &Name, &Route) -> bool) -> Vec<T> {
         let hopeless = self.pending.values().filter(|pending| match &pending.call {
             Call::Space(space, _) | Call::Issued(space, _, _) => (self.router.route(space.space_hash()))
-                .is_some_and(|route| is_hopeless(&pending.token, space, &route.replicas)),
+                .is_some_and(|route| is_hopeless(&pending.token, space, route)),
             _ => false,
         });
         let numbers: Vec<_> = hopeless.map(|pending| pending.number).collect();

@@ -42,7 +42,7 @@ pub struct LeadCapacity {
     pub delay: Millis,
     /// Its queues have been short for seconds.
     pub is_calm: bool,
-    /// It has lately lagged, and leads as many shards as it dares.
+    /// It is overloaded, or its link may be.
     pub is_wary: bool,
 }
 

@@ -35,9 +35,9 @@ use super::lineage::{Lineage, Reign};
 use super::lobby::LONGEST_WAIT;
 use super::steering::Steering;
 use super::store_work::{StoreReadings, Work};
-use super::succession::Succession;
+use super::succession::{Succession, link};
 use super::tick::Tick;
-use super::vitals::Vitals;
+use super::vitals::{Service, Vitals};
 
 /// How long a handover or split waits for the lanes' last proposals.
 const LAST_PROPOSALS: Millis = 300;
@@ -201,11 +201,17 @@ impl<E: Engine> StoreHost<E> {
             self.has_digested_start = true;
             self.succession.health.forget_waits();
         }
-        // Until then it is slow because it replays its log.
-        if self.steering.has_rejoined {
-            let copies = self.replicas.held().filter(|&(group, _)| group != CONTROL_GROUP).count();
-            self.succession.health.observe_host(self.millis(), stolen, self.delegated.len(), copies);
-            self.succession.health.observe(self.millis(), own_delay, lanes);
+        let copies = self.replicas.held().filter(|&(group, _)| group != CONTROL_GROUP).count();
+        self.succession.health.observe_host(self.millis(), stolen, self.delegated.len(), copies);
+        self.succession.health.observe(self.millis(), own_delay, lanes);
+        let reading = link::Reading {
+            late: &self.replicas.late_peers(link::LATE),
+            delay: own_delay.max(lanes.iter().map(|it| it.delay).min().unwrap_or(0)),
+            serves: lanes.iter().any(|it| it.service > Service::None),
+            leads: !self.delegated.is_empty(),
+        };
+        if self.succession.watch_link(self.millis(), &reading) {
+            self.replicas.abdicate();
         }
     }
 
@@ -545,7 +551,7 @@ impl<E: Engine> StoreHost<E> {
             self.delegated.is_empty() && self.succession.health.appetite() == Appetite::Overloaded;
         self.replicas.set_reluctance(if self.succession.is_stopping() {
             Reluctance::Unable
-        } else if is_starved {
+        } else if is_starved || self.succession.link.is_spared() {
             Reluctance::Slow
         } else {
             Reluctance::Willing

@@ -157,6 +157,8 @@ impl Work {
             Some(writer) => writer,
             none => none.insert(RunWriter::new(rocks)?),
         };
+        // The rows have come at a pace that spares events as far as the copy can afford.
+        leisure.set_behind(self.waiting_bytes.load(Relaxed) > MOST_WAITING_BYTES);
         writer.write(Rows::of(chunk).unwrap_or_default(), &mut leisure.start_job())?;
         self.written_bytes.store(writer.bytes(), Relaxed);
         self.waiting_bytes.fetch_sub(chunk.len(), Relaxed);

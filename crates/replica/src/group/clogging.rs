@@ -11,8 +11,8 @@ use crate::context::Context;
 
 impl<T> Group<T> {
     pub fn on_clogged(&mut self, context: &Context<T>, node: NodeId) {
-        if self.leader() == Some(node) {
-            self.election.hear_leader(context.now);
+        if self.leader() == Some(node) && !self.election.has_lost_leader() {
+            self.hear_leader_unless_stale(context, node);
         }
         let followers = self.leadership.iter_mut().flat_map(|leadership| &mut leadership.followers);
         followers.filter(|follower| follower.node == node).for_each(|follower| follower.heard = context.now);

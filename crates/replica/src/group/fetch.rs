@@ -127,7 +127,7 @@ impl<T> Group<T> {
         {
             return;
         }
-        context.pace.spend(goal.gain(&reply));
+        context.pace.spend(&context.config, &self.record.layout, goal.gain(&reply));
         if let Some(recovery) = self.recovery() {
             recovery.on_reply(context);
         }

@@ -53,6 +53,10 @@ impl Election {
         self.hurry(context.now + context.rng.random_range(0..=3 * context.config.heartbeat_ms));
     }
 
+    pub fn has_lost_leader(&self) -> bool {
+        self.heard_leader == 0
+    }
+
     pub fn hurry(&mut self, at: Millis) {
         self.campaign_at = self.campaign_at.min(at);
     }
@@ -144,7 +148,7 @@ impl<T> Group<T> {
         if is_from_leader && is_current && self.leader() == Some(from) {
             let election_ms = context.config.election_ms;
             self.election.patience = election_ms + self.turn_after(from, context.me()) * election_ms / 6;
-            self.election.hear_leader(context.now);
+            self.hear_leader_unless_stale(context, from);
             if let Some((round, beat)) = heartbeat {
                 self.answer_heartbeat(context, from, round, beat);
             }

@@ -158,7 +158,7 @@ impl<T> Group<T> {
             mark!("a snapshot's chunk is refused");
             return self.retry_recovery(context);
         }
-        context.pace.spend(chunk.rows.len());
+        context.pace.spend(&context.config, &chunk.record.layout, chunk.rows.len());
         let Pull { nonce, mut rehearsal, from, .. } = chunk.pull;
         if !rehearsal {
             if from == Cursor::default() && self.awaits_split(context, &chunk.record) {

@@ -3,6 +3,7 @@
 //! raft-rs decides elections, appends and commits. Timers, heartbeats, changes of members, snapshots
 //! and the order of writing and sending are decided here, around its `Raft` state machine.
 
+mod abdication;
 mod agreement;
 mod apply;
 mod birth;
@@ -205,6 +206,7 @@ impl<T> Group<T> {
             Message::Repair { term } if term == self.raft.term && self.leader() == Some(from) => {
                 self.begin_repair(context, from)
             }
+            Message::Abdication { term } => self.on_abdication(context, from, term),
             Message::CallIn => context.peers.send_what_waits(from),
             Message::Hurry => context.pace.hurry(&context.config),
             Message::LaterCopies(copies) => self.on_later_copies(context, from, *copies),

@@ -131,7 +131,7 @@ impl<E: Engine, T> Replicas<E, T> {
             // Two nodes may each have to tell the other that it must take a higher number.
             return messages.for_each(|(_, message)| self.take_refusal(&message));
         }
-        if let Some(change) = self.context.peers.hear(from, header, self.context.now) {
+        if let Some(change) = self.context.peers.hear(from, header, envelope.len(), self.context.now) {
             self.on_peer_change(from, change);
         }
         self.context.excused.remove(&from);

@@ -214,6 +214,16 @@ impl<E: Engine, T> Replicas<E, T> {
         self.led(group).and_then(|(group, context)| group.resign(context, heir))
     }
 
+    /// The other members of its groups whose answers take so much longer than they can.
+    pub fn late_peers(&self, delay: Millis) -> Vec<NodeId> {
+        self.context.peers.late_by(delay, self.context.now).collect()
+    }
+
+    /// Ends each leadership that the other copies can take up, without waiting for them. What is in flight may not commit.
+    pub fn abdicate(&mut self) {
+        self.groups.values_mut().for_each(|group| group.abdicate(&mut self.context));
+    }
+
     /// Gives the hashes from `at` up to a new group with the same members. Its id must be unused.
     pub fn split(&mut self, group: ShardId, at: SpaceHash, new_group: ShardId) -> Result<(), Refused> {
         self.led(group).and_then(|(group, context)| group.split(context, at, new_group))

@@ -28,7 +28,7 @@ fn add_fourth_copy(cluster: &mut Cluster, delay: Millis) {
 
 #[test]
 fn a_new_copy_gives_way_to_events_at_either_end_and_a_voter_does_not() {
-    let time_a_copy = |is_new: bool, waiting: &[usize]| {
+    let begin_a_copy = |is_new: bool, waiting: &[usize]| {
         let mut cluster = Cluster::new(1, 4, 1, |config| {
             slow_snapshots(config);
             (config.snapshot_bytes_per_s, config.demote_ms) = (10_000, 3_600_000);
@@ -41,14 +41,37 @@ fn a_new_copy_gives_way_to_events_at_either_end_and_a_voter_does_not() {
             cluster.restart_with(node, Disk::default());
         }
         waiting.iter().for_each(|&node| cluster.core(node).set_delay(100));
-        cluster.await_that("the copy", |cluster| cluster.status(node, 1).is_some_and(|it| it.has_state))
+        cluster.run(4_000);
+        rows_on(&cluster, node)
     };
-    let calm = time_a_copy(true, &[]);
+    let calm = begin_a_copy(true, &[]);
     for waiting in [&[3][..], &[0, 1, 2]] {
-        let took = time_a_copy(true, waiting);
-        assert!((11 * calm / 2..16 * calm).contains(&took), "{calm} and {took} ms");
+        let taken = begin_a_copy(true, waiting);
+        assert!((11 * taken / 2..16 * taken).contains(&calm), "{calm} and {taken} bytes");
     }
-    assert!(time_a_copy(false, &[0, 1, 2]) < 3 * calm);
+    assert!(3 * begin_a_copy(false, &[0, 1, 2]) > calm);
+}
+
+/// At the least pace these rows would take eight minutes.
+#[test]
+fn a_long_copy_gives_way_less_and_less_and_not_at_all_while_its_group_lacks_a_voter() {
+    let time_a_copy = |is_repair: bool, delay| {
+        let mut cluster = Cluster::new(1, 4, 1, |config| {
+            tiny(config);
+            config.snapshot_bytes_per_s = 4_000;
+        });
+        fill(&mut cluster);
+        if is_repair {
+            cluster.crash(2);
+            cluster.run(20_000);
+        }
+        [0, 1].into_iter().for_each(|node| cluster.core(node).set_delay(delay));
+        add_fourth_copy(&mut cluster, delay);
+        cluster.await_that("the copy", |cluster| cluster.status(3, 1).is_some_and(|it| it.has_state))
+    };
+    let [calm, repair, long_move] = [time_a_copy(true, 0), time_a_copy(true, 100), time_a_copy(false, 100)];
+    assert!(calm > 15_000 && repair < calm + 15_000, "{calm} and {repair} ms");
+    assert!((2 * calm..3 * calm + 10_000).contains(&long_move), "{calm} and {long_move} ms");
 }
 
 /// The leader's appends would bring all that was written during the snapshot in one burst.

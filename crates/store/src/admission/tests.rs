@@ -797,7 +797,7 @@ fn known_issue_a_surge_gets_steady_spaces_of_a_nearly_full_lane_refused() {
     assert_eq!(steady_refusals(85), 0, "known issue: steady spaces are refused");
 }
 
-/// The lane is three quarters full. The test of like name in `control` shows that relief can take longer than this spell.
+/// The lane is three quarters full. Relief takes longer than this spell, since a theft is known only as a mean over seconds.
 #[test]
 #[should_panic(expected = "known issue: steady posts are refused")]
 fn known_issue_a_machine_that_loses_half_of_its_cpu_time_refuses_posts() {

@@ -31,6 +31,26 @@ pub struct Core {
     /// All that it has been charged.
     spent: Micros,
     pub handshakes: u64,
+    /// The host's link, outwards and inwards.
+    pub wires: [Wire; 2],
+}
+
+/// One way of a host's link. What it cannot carry at once waits in one queue.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Wire {
+    pub carried: u64,
+    most_bytes_per_s: Option<u64>,
+    free_at: Micros,
+}
+
+impl Wire {
+    /// Says when the bytes have passed.
+    fn carry(&mut self, now: Millis, bytes: u64) -> Millis {
+        self.carried += bytes;
+        let Some(pace) = self.most_bytes_per_s else { return now };
+        self.free_at = self.free_at.max(now * 1_000) + bytes * 1_000_000 / pace;
+        self.free_at / 1_000
+    }
 }
 
 impl Core {
@@ -96,6 +116,13 @@ impl Hosts {
 
     pub fn work(&mut self, now: Millis, node: NodeId, cost: Duration) {
         self.charge(now, node, cost.as_micros() as Micros);
+    }
+
+    /// In bytes a second, outwards and inwards.
+    pub fn limit_link(&mut self, node: NodeId, limits: [Option<u64>; 2]) {
+        for (wire, limit) in self.cores[self.host_of[&node]].wires.iter_mut().zip(limits) {
+            wire.most_bytes_per_s = limit;
+        }
     }
 
     pub fn break_links(&mut self, node: NodeId) {
@@ -165,6 +192,7 @@ impl Hosts {
         } else if done_at > silent_at {
             self.links.get_mut(&pair(from, to))?.silent_until = done_at;
         }
-        (done_at <= silent_at).then_some(done_at)
+        let mut pass = |node, way: usize| self.cores[self.host_of[&node]].wires[way].carry(now, bytes);
+        (done_at <= silent_at).then(|| done_at.max(pass(from, 0)).max(pass(to, 1)))
     }
 }

@@ -235,6 +235,14 @@ impl Network {
         self.under_way.retain(|_, packet| !(nodes.contains(&packet.from) && nodes.contains(&packet.to)));
     }
 
+    /// What has queued on the node's link passes at once.
+    pub fn free_link(&mut self, node: NodeId, now: Millis) {
+        self.hosts.iter_mut().for_each(|hosts| hosts.limit_link(node, [None; 2]));
+        self.last_arrival.retain(|&(from, to), _| from != node && to != node);
+        let queued = Vec::from_iter(self.under_way.extract_if(.., |_, it| it.from == node || it.to == node));
+        self.under_way.extend(queued.into_iter().map(|((_, number), packet)| ((now, number), packet)));
+    }
+
     /// Returns when the next packet is due.
     fn deliver_due(&mut self, now: Millis) -> Option<Millis> {
         loop {

@@ -6,6 +6,7 @@
 //! a deadline, after which the move goes ahead without it. See `journal/warm-moves.md`.
 
 mod choice;
+pub(super) mod link;
 #[cfg(test)]
 mod tests;
 mod warming;
@@ -19,6 +20,7 @@ use tidewell_model::succession::{LeadCapacity, SuccessionMessage, WorkingSet};
 use tidewell_model::{Leadership, Millis, Name, NodeId, ShardId, mark};
 
 use self::choice::{Candidate, choose};
+use self::link::Link;
 use self::warming::Warming;
 pub use self::warming::Warmup;
 use super::delegation::Session;
@@ -82,6 +84,7 @@ struct Move {
 pub(super) struct Succession {
     lanes: usize,
     pub health: Health,
+    pub link: Link,
     led: BTreeMap<ShardId, Led>,
     /// The loads of the shards that are coming here, and until when those count.
     coming: BTreeMap<ShardId, (u64, Millis)>,
@@ -109,6 +112,7 @@ impl Succession {
         Self {
             lanes,
             health,
+            link: Link::default(),
             led,
             coming,
             rooms,
@@ -158,7 +162,25 @@ impl Succession {
             leads,
             delay: self.health.delay(),
             is_calm: self.health.appetite() == Appetite::Willing,
-            is_wary: self.health.appetite() == Appetite::Overloaded,
+            is_wary: self.health.appetite() == Appetite::Overloaded
+                || self.link.is_suspect()
+                || self.link.is_spared(),
+        }
+    }
+
+    /// Says whether this store's link is choked.
+    pub fn watch_link(&mut self, now: Millis, reading: &link::Reading) -> bool {
+        let is_choked = self.link.observe(now, reading, &self.rooms);
+        if self.link.is_suspect() {
+            self.ask_for_rooms(now, reading.late);
+        }
+        is_choked
+    }
+
+    fn ask_for_rooms(&mut self, now: Millis, nodes: &[NodeId]) {
+        if now >= self.asks_at {
+            self.asks_at = now + ASK_EVERY;
+            self.outgoing.extend(nodes.iter().map(|&node| (node, SuccessionMessage::AskForRoom)));
         }
     }
 
@@ -342,10 +364,7 @@ impl Succession {
         let mut others = Vec::from_iter(shards.iter().flat_map(|it| it.successors.iter().copied()));
         others.sort_unstable();
         others.dedup();
-        if now >= self.asks_at {
-            self.asks_at = now + ASK_EVERY;
-            self.outgoing.extend(others.iter().map(|&node| (node, SuccessionMessage::AskForRoom)));
-        }
+        self.ask_for_rooms(now, &others);
         let has_heard_all = others.iter().all(|node| self.rooms.contains_key(node));
         if has_heard_all || now >= since + WAIT_FOR_ROOMS {
             let moves = choose(self.room(), shards, &mut self.rooms);

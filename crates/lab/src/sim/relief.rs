@@ -1,0 +1,115 @@
+//! Faults in which the wrong store looks like the one with room.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tidewell_model::NodeId;
+use tokio::time::sleep;
+
+use super::calm::PLAIN;
+use super::fleet::Fleet;
+use super::machine::Machine;
+use super::served::Clients;
+use super::trial::{Passed, run_alone};
+use super::world::World;
+use super::world::knobs::Knobs;
+
+const SECOND: Duration = Duration::from_secs(1);
+const CALM: Duration = Duration::from_secs(10);
+const FAULT_SECONDS: u32 = 45;
+/// Posts a second for each machine.
+const RATE: u32 = 50;
+
+/// The groups that it leads, with their terms.
+fn led_by(store: &Machine) -> Vec<(u64, u64)> {
+    let readings = store.hardware.readings.lock();
+    readings.iter().flat_map(|it| &it.activity.led).map(|it| (it.route.shard, it.route.term)).collect()
+}
+
+/// Holds the ways of its link, outwards and inwards, to these percentages of what they carry now.
+async fn choke(world: &World, node: NodeId, percents: [Option<u64>; 2]) {
+    let wires = || world.network().hosts.as_ref().expect("a fleet has hosts").core(node).wires;
+    let before = wires();
+    sleep(SECOND).await;
+    let limits = [0, 1].map(|way| Some((wires()[way].carried - before[way].carried) * percents[way]? / 100));
+    world.network().hosts.iter_mut().for_each(|hosts| hosts.limit_link(node, limits));
+}
+
+/// The link of a store that no client talks to carries too little, one way or both. After five seconds it must lead
+/// nothing, and no call may wait longer than that. Once its link is sound, it must get its share back.
+pub fn run_choked_link(seed: u64) -> Result<Passed> {
+    run_alone(async move {
+        let world = World::new(seed, |rng| Knobs { stores_execute: true, ..Knobs::of_a_fleet(rng) });
+        let machines = [3, 6, 4, 5][seed as usize % 4];
+        let percents = [[Some(60); 2], [Some(30), None], [Some(10); 2], [None, Some(30)], [Some(10), None]]
+            [seed as usize % 5];
+        let mut fleet = Fleet::new(world.clone(), machines, PLAIN)?;
+        fleet.start(0).await?;
+        let clients = Clients::new(&world, fleet.hosts.iter().flatten(), RATE * machines as u32).await?;
+        let choked = seed as usize / 4 % machines;
+        clients.avoided.set(Some(choked));
+        let store = &fleet.hosts[choked][0];
+        let share = led_by(store).len();
+        let operator = async {
+            sleep(CALM).await;
+            choke(&world, store.info.id(), percents).await;
+            let (began, mut led_for) = (world.elapsed(), 0);
+            for second in 1..=FAULT_SECONDS {
+                sleep(SECOND).await;
+                // It hears of its successors late.
+                let all = Vec::from_iter(fleet.hosts.iter().flatten().flat_map(led_by));
+                let is_current = |own: &(u64, u64)| all.iter().all(|it| it.0 != own.0 || it.1 <= own.1);
+                led_for = if led_by(store).iter().any(is_current) { second } else { led_for };
+            }
+            world.network().free_link(store.info.id(), world.elapsed());
+            sleep(CALM).await;
+            let mut counts = clients.counts_since(began);
+            counts.insert("seconds led".into(), led_for.into());
+            ensure!(led_for < 5 && counts["failed"] == 0 && counts["longest wait"] <= 5_000, "{counts:?}");
+            Ok(counts)
+        };
+        let counts = tokio::select! {
+            biased;
+            counts = operator => counts?,
+            () = clients.keep_posting() => unreachable!("their rate stays"),
+        };
+        sleep(8 * CALM).await;
+        let led = led_by(store).len();
+        ensure!(led + 2 >= share, "it leads {led} groups, and had {share}");
+        Ok(Passed::of(&world, counts))
+    })
+}
+
+/// Every store is short of CPU time, so no leadership may move. That includes one which has rebooted, and has copies
+/// that cannot recover yet.
+pub fn run_overload_everywhere(seed: u64) -> Result<Passed> {
+    run_alone(async move {
+        let world = World::new(seed, |rng| Knobs { stores_execute: true, ..Knobs::of_a_fleet(rng) });
+        let mut fleet = Fleet::new(world.clone(), 5, PLAIN)?;
+        fleet.start(0).await?;
+        let clients = Clients::new(&world, fleet.hosts[..3].iter().flatten(), RATE).await?;
+        let operator = async {
+            sleep(CALM).await;
+            fleet.hosts.iter().flatten().for_each(|it| it.conditions().is_starved = true);
+            sleep(CALM).await;
+            for store in &mut fleet.hosts[3..] {
+                store[0].cut_power().await;
+            }
+            fleet.hosts[3][0].start();
+            sleep(CALM / 2).await;
+            let leaderships = || Vec::from_iter(fleet.hosts[..4].iter().flatten().map(led_by));
+            let before = leaderships();
+            sleep(FAULT_SECONDS * SECOND).await;
+            let has_rejoined = fleet.hosts[3][0].hardware.readings.lock().as_ref().map(|it| it.has_rejoined);
+            ensure!(has_rejoined == Some(false), "all copies of the rebooted store have recovered");
+            ensure!(leaderships() == before, "the stores led {before:?}, and now {:?}", leaderships());
+            Ok(Passed::of(&world, BTreeMap::new()))
+        };
+        tokio::select! {
+            biased;
+            result = operator => result,
+            () = clients.keep_posting() => unreachable!("their rate stays"),
+        }
+    })
+}
