@@ -105,7 +105,7 @@ export class Carrier {
   #linkFor({ url, token }: Attempt): Link | undefined {
     const full = [];
     for (const link of this.#links) {
-      if (link.url !== url || link.token !== token) continue;
+      if (link.url !== url || link.token !== token || link.isRetired) continue;
       if (link.load < REQUESTS_AT_ONCE) return link;
       full.push(link);
     }

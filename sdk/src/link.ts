@@ -35,6 +35,8 @@ const SILENT = "the node is silent";
 
 export class Link {
   isAdmitted = false;
+  /** Its node has answered 503. Behind a balancer, only a new link can reach another. */
+  isRetired = false;
   readonly #socket: InstanceType<WebSocketClass>;
   readonly #unsent = new Set<Asked>();
   readonly #sent = new Map<number, Asked>();
@@ -124,6 +126,7 @@ export class Link {
     const message = parse(text);
     for (const answer of Array.isArray(message) ? message : [message]) {
       if (answer.id === 0) this.isAdmitted = true;
+      this.isRetired ||= answer.status === 503;
       this.#sent.get(answer.id)?.resolve(answer);
       this.#sent.delete(answer.id);
     }

@@ -7,6 +7,7 @@ import { UnsecuredJWT } from "jose";
 import { Client, type RequestError } from "tidewell";
 import { Admin } from "tidewell/server";
 import WebSocket from "ws";
+import { Carrier } from "../src/carrier.js";
 import { Link } from "../src/link.js";
 import type { WebSocketClass } from "../src/socket.js";
 import { after, Stop } from "../src/timing.js";
@@ -209,6 +210,31 @@ test("a shared socket's messages are short, and its silence is a timeout", async
   socket.onmessage({ data: '{"id":0}' });
   assert.deepEqual(new Set(await Promise.all(asked)), new Set(["TimeoutError"]));
   assert.ok(lengths.length > 0 && Math.max(...lengths) < 21_000, `${lengths}`);
+});
+
+test("a busy client leaves the socket of a node that answers 503, behind one URL", async (t) => {
+  const { url, sockets } = await pretendNode(t);
+  let opened = 0;
+  sockets.on("connection", (socket) => {
+    const status = opened++ === 0 ? 503 : 200;
+    socket.on("message", (text) => {
+      const asked = [JSON.parse(`${text}`)].flat();
+      socket.send(
+        JSON.stringify(asked.map(({ id }) => ({ id, status: id ? status : 200, body: { seq: 1 } }))),
+      );
+    });
+  });
+  const carrier = new Carrier("s", () => new Promise(() => {}), WebSocket as never);
+  const caller = { firstClaimsBeside() {} };
+  const attempt = { url, token: "t", caller, patienceMs: PATIENCE_MS, onSent() {}, onLife() {} } as never;
+  const post = (stop = new Stop()) =>
+    carrier.attempt({ path: "commit", body: "{}", key: "k" }, attempt, stop);
+  // So many requests over HTTP make it busy.
+  for (const stop of Array.from({ length: 4 }, () => new Stop())) {
+    post(stop).catch(() => {});
+    t.after(() => stop.stop(undefined));
+  }
+  assert.deepEqual([(await post()).status, (await post()).status], [503, 200]);
 });
 
 test("a shared socket fails at a message that is not JSON", async () => {

@@ -94,7 +94,10 @@ pub async fn converse(
         is_answering.store(false, Ordering::Relaxed);
         // After its Back button a browser reuses any answer that it has stored, whoever has signed in since.
         reply.headers_mut().entry(CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
-        if gateway.departure.has_reached(Phase::Closing) {
+        // Behind a balancer, only a new connection can reach another node.
+        let is_out =
+            reply.status() == StatusCode::SERVICE_UNAVAILABLE && gateway.backend.readiness().is_err();
+        if is_out || gateway.departure.has_reached(Phase::Closing) {
             reply.headers_mut().entry(CONNECTION).or_insert(HeaderValue::from_static("close"));
         }
         is_socket.store(reply.status() == StatusCode::SWITCHING_PROTOCOLS, Ordering::Relaxed);

@@ -377,3 +377,16 @@ async fn a_client_that_ends_its_side_after_its_request_gets_the_answer() {
         assert_has(&reply, &[status]);
     }
 }
+
+#[tokio::test]
+async fn a_node_that_is_not_ready_ends_a_connection_with_its_first_503() {
+    let rig = Rig::new(false, [event(None), Err(Refusal::Unsure)]).await;
+    let mut stream = TcpStream::connect(rig.address).await.unwrap();
+    let request =
+        format!("{POST} HTTP/1.1\r\nAuthorization: Bearer {}\r\nContent-Length: 1\r\n\r\n1", rig.token);
+    stream.write_all(request.repeat(2).as_bytes()).await.unwrap();
+    let mut replies = String::new();
+    stream.read_to_string(&mut replies).await.unwrap();
+    let (first, second) = replies.split_once("HTTP/1.1 503").unwrap();
+    assert_eq!([first, second].map(|it| it.contains("connection: close")), [false, true], "{replies}");
+}
