@@ -2,7 +2,7 @@
 //!
 //! The leader alone decides how much a space gets. While it refuses most of a space's posts, this node passes on twice as many
 //! as it has lately taken, and a few more. So the leader never runs short, and what it takes grows by half with each round trip.
-//! Like the leader, it gives a repeat more room the longer it has been refused.
+//! Like the leader, it keeps a space's repeats apart from its new posts, and gives each more room the longer it has been refused.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -46,10 +46,17 @@ impl Counts {
 #[derive(Default)]
 struct Tally {
     all: Counts,
-    /// From each one's first refusal.
-    spaces: HashMap<Name, Counts>,
+    /// Of new posts and of repeats, from each space's first refusal.
+    spaces: HashMap<Name, [Counts; 2]>,
     sweep_at: Millis,
     seniority: Seniority,
+}
+
+impl Tally {
+    fn counts(&mut self, now: Millis, space: &Name, ticket: RequestTag) -> Option<&mut Counts> {
+        let is_repeat = self.seniority.age_of_repeat(ticket, now).is_some();
+        Some(self.spaces.get_mut(space)?[usize::from(is_repeat)].at(now))
+    }
 }
 
 #[derive(Default)]
@@ -68,26 +75,35 @@ impl Floods {
 
     /// If so, the post must be refused.
     pub fn bars(&self, now: Millis, space: &Name, ticket: RequestTag) -> bool {
-        let Tally { all, spaces, seniority, .. } = &mut *self.tally.lock();
-        let Some(own) = spaces.get_mut(space).map(|it| it.at(now)) else { return false };
-        let is_barred = all.at(now).refused > FEW_REFUSALS
+        let tally = &mut *self.tally.lock();
+        let (refused, advantage) = (tally.all.at(now).refused, tally.seniority.advantage(ticket, now));
+        let Some(own) = tally.counts(now, space, ticket) else { return false };
+        let is_barred = refused > FEW_REFUSALS
             && own.refused > own.taken + SPARE_POSTS
-            && own.passed_on > own.depth() * seniority.advantage(ticket, now);
+            && own.passed_on > own.depth() * advantage;
         if is_barred {
-            (own.refused, all.refused) = (own.refused + 1.0, all.refused + 1.0);
-            seniority.on_refusal(ticket, now);
+            own.refused += 1.0;
+            tally.all.refused += 1.0;
+            tally.seniority.on_refusal(ticket, now);
         }
         is_barred
     }
 
-    pub fn on_passed_on(&self, now: Millis, space: &Name, ticket: RequestTag) {
-        let advantage = self.tally.lock().seniority.advantage(ticket, now);
-        // What went before the flood was known is no debt.
-        self.count(now, space, |own| own.passed_on = own.passed_on.min(own.depth() * advantage) + 1.0);
+    /// Gives the age of a repeat, which the leader may never have seen.
+    pub fn on_passed_on(&self, now: Millis, space: &Name, ticket: RequestTag) -> Option<Millis> {
+        let tally = &mut *self.tally.lock();
+        let advantage = tally.seniority.advantage(ticket, now);
+        if let Some(own) = tally.counts(now, space, ticket) {
+            // What went before the flood was known is no debt.
+            own.passed_on = own.passed_on.min(own.depth() * advantage) + 1.0;
+        }
+        tally.seniority.age_of_repeat(ticket, now)
     }
 
-    pub fn on_taken(&self, now: Millis, space: &Name) {
-        self.count(now, space, |own| (own.taken, own.passed_on) = (own.taken + 1.0, own.passed_on - 1.5));
+    pub fn on_taken(&self, now: Millis, space: &Name, ticket: RequestTag) {
+        if let Some(own) = self.tally.lock().counts(now, space, ticket) {
+            (own.taken, own.passed_on) = (own.taken + 1.0, own.passed_on - 1.5);
+        }
     }
 
     /// After any answer of the leader's. A post that its lane has taken may yet find no room in its space.
@@ -96,24 +112,20 @@ impl Floods {
         if will_be_repeated { seniority.on_refusal(ticket, now) } else { seniority.on_success(ticket) }
     }
 
-    fn count(&self, now: Millis, space: &Name, add: impl FnOnce(&mut Counts)) {
-        if let Some(own) = self.tally.lock().spaces.get_mut(space) {
-            add(own.at(now));
-        }
-    }
-
-    pub fn on_refused(&self, now: Millis, space: &Name) {
+    pub fn on_refused(&self, now: Millis, space: &Name, ticket: RequestTag) {
         self.last_until.store(now + SPAN, Relaxed);
-        let Tally { all, spaces, sweep_at, .. } = &mut *self.tally.lock();
+        let tally = &mut *self.tally.lock();
+        let Tally { all, spaces, sweep_at, .. } = tally;
         if now >= *sweep_at {
             *sweep_at = now + SPAN;
-            spaces.retain(|_, own| own.at(now).refused > 0.1);
+            spaces.retain(|_, own| own.iter_mut().any(|it| it.at(now).refused > 0.1));
             spaces.shrink_to(2 * spaces.len());
         }
         all.at(now).refused += 1.0;
         if spaces.len() < MOST_SPACES {
-            spaces.entry(space.clone()).or_default().at(now).refused += 1.0;
+            spaces.entry(space.clone()).or_default();
         }
+        tally.counts(now, space, ticket).into_iter().for_each(|own| own.refused += 1.0);
     }
 }
 
@@ -136,7 +148,7 @@ mod tests {
                 let is_barred = floods.bars(now, &space, ticket);
                 if !is_barred {
                     floods.on_passed_on(now, &space, ticket);
-                    floods.on_refused(now, &space);
+                    floods.on_refused(now, &space, ticket);
                     floods.on_verdict(now, ticket, true);
                 }
                 !is_barred
@@ -163,10 +175,10 @@ mod tests {
             second.0 += 1;
             // A post may wait there for 50 ms.
             if free_at > now + 50 {
-                floods.on_refused(now, &space);
+                floods.on_refused(now, &space, ticket(now));
             } else {
                 (free_at, second.1) = (free_at.max(now) + gap(now), second.1 + 1);
-                floods.on_taken(now, &space);
+                floods.on_taken(now, &space, ticket(now));
             }
         }
         seconds
@@ -177,6 +189,27 @@ mod tests {
         let seconds = play(1, |now| if now < 6_000 { 20 } else { 0 });
         assert!(seconds[3..6].iter().all(|&(reached, taken)| reached < 120 && taken >= 49), "{seconds:?}");
         assert!(seconds[6].1 > 900 && seconds[7].1 == 1_000, "{seconds:?}");
+    }
+
+    #[test]
+    fn a_flood_of_repeats_bars_no_new_post_and_the_leader_is_told_their_ages() {
+        let (floods, space) = (Floods::default(), Name::new("a").unwrap());
+        let keyed = |number: u64| RequestTag::new(0, "user", Some(&number.to_string()));
+        (0..1_000).for_each(|number| floods.on_verdict(0, keyed(number), true));
+        let mut passed_on = 0;
+        for now in 1..5_000 {
+            let (repeat, new) = (keyed(now % 1_000), keyed(1_000 + now));
+            if !floods.bars(now, &space, repeat) {
+                assert_eq!(floods.on_passed_on(now, &space, repeat), Some(now));
+                floods.on_refused(now, &space, repeat);
+                passed_on += 1;
+            }
+            if now % 10 == 0 {
+                assert!(!floods.bars(now, &space, new) && floods.on_passed_on(now, &space, new).is_none());
+                floods.on_taken(now, &space, new);
+            }
+        }
+        assert!(passed_on < 500, "{passed_on}");
     }
 
     #[test]

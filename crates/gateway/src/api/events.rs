@@ -15,7 +15,7 @@ use tidewell_model::limits::NO_ROOM_TO_GROW;
 use tidewell_model::program::check_open_to_clients;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::seniority::RequestTag;
-use tidewell_model::version::SIXTH;
+use tidewell_model::version::{SEVENTH, SIXTH};
 use tidewell_model::{ApiError, Cause, ErrorCode, EventErrorCode, Json, Millis, ShownCause, Text, limits};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
@@ -78,7 +78,7 @@ pub(super) fn check_may_post(scope: &Scope<'_>, program: &str, stream: &str) -> 
 
 pub(super) async fn ask_unless_flooding(
     scope: &Scope<'_>,
-    post: Request,
+    mut post: Request,
     ticket: RequestTag,
 ) -> Result<Response, ApiError> {
     let (floods, clock) = (&scope.gateway.floods, || scope.gateway.backend.mono());
@@ -86,13 +86,17 @@ pub(super) async fn ask_unless_flooding(
         if floods.bars(now, &scope.space, ticket) {
             return Err(ApiError::over_its_share());
         }
-        floods.on_passed_on(now, &scope.space, ticket);
+        if let Some(age) = floods.on_passed_on(now, &scope.space, ticket)
+            && scope.gateway.backend.version() >= SEVENTH
+        {
+            post = Request::Repeat(age, Box::new(post));
+        }
     }
     let answer = scope.ask(post).await;
     if answer.as_ref().is_err_and(|error| error.code == ErrorCode::OverItsShare) {
-        floods.on_refused(clock(), &scope.space);
+        floods.on_refused(clock(), &scope.space, ticket);
     } else if let Some(now) = floods.now_if_any(clock) {
-        floods.on_taken(now, &scope.space);
+        floods.on_taken(now, &scope.space, ticket);
     }
     if let Some(now) = floods.now_if_any(clock) {
         floods.on_verdict(now, ticket, answer.as_ref().is_err_and(|error| error.code.is_retryable()));

@@ -21,9 +21,13 @@ const PLACES_IN_A_ROW: usize = 8;
 pub struct RequestTag(u64);
 
 impl RequestTag {
+    /// A bit that is in neither its row nor its tag.
+    const HAS_KEY: u64 = 1 << 31;
+
     pub fn new(space: SpaceHash, user: &str, key: Option<&str>) -> Self {
         let of_user = xxh3_64_with_seed(user.as_bytes(), space);
-        Self(key.map_or(of_user, |key| xxh3_64_with_seed(key.as_bytes(), of_user)))
+        let of_key = |key: &str| xxh3_64_with_seed(key.as_bytes(), of_user) | Self::HAS_KEY;
+        Self(key.map_or(of_user & !Self::HAS_KEY, of_key))
     }
 
     fn row(self) -> usize {
@@ -52,24 +56,38 @@ pub struct Seniority {
 }
 
 impl Seniority {
-    fn waited(&self, ticket: RequestTag, now: Millis) -> Millis {
+    fn waited(&self, ticket: RequestTag, now: Millis) -> Option<Millis> {
         let own = self.rows.get(ticket.row()).into_iter().flatten().find(|[tag, ..]| *tag == ticket.tag());
-        own.filter(|[.., last]| since(*last, now) < ABSENCE).map_or(0, |[_, first, _]| since(*first, now))
+        own.filter(|[.., last]| since(*last, now) < ABSENCE).map(|[_, first, _]| since(*first, now))
+    }
+
+    pub fn has_any(&self) -> bool {
+        !self.rows.is_empty()
+    }
+
+    /// How long it has been trying, if this very request has been refused before.
+    pub fn age_of_repeat(&self, ticket: RequestTag, now: Millis) -> Option<Millis> {
+        self.waited(ticket, now).filter(|_| ticket.0 & RequestTag::HAS_KEY != 0)
     }
 
     /// What to multiply the request's limit by.
     pub fn advantage(&self, ticket: RequestTag, now: Millis) -> f32 {
-        1.0 + self.waited(ticket, now) as f32 / DOUBLING as f32
+        1.0 + self.waited(ticket, now).unwrap_or(0) as f32 / DOUBLING as f32
     }
 
-    /// A newcomer always gets a place: that of the request which has been away longest, less the time that it has been trying.
     pub fn on_refusal(&mut self, ticket: RequestTag, now: Millis) {
+        self.note(ticket, now, 0);
+    }
+
+    /// For one that is at least of this `age`. A newcomer always gets a place: that of the request which has been away longest,
+    /// less the time that it has been trying.
+    pub fn note(&mut self, ticket: RequestTag, now: Millis, age: Millis) {
         self.tick(now);
         if self.rows.is_empty() {
             self.rows = vec![[[0; 3]; PLACES_IN_A_ROW]; ROWS];
         }
         self.refused_at = now;
-        let first = now.saturating_sub(self.waited(ticket, now));
+        let first = now.wrapping_sub(self.waited(ticket, now).unwrap_or(0).max(age));
         let claim = |&&mut [tag, first, last]: &&mut Place| match since(last, now) {
             _ if tag == ticket.tag() => 0,
             away if tag == 0 || away >= ABSENCE => 1,

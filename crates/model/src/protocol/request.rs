@@ -162,6 +162,8 @@ pub enum Request {
     ClearFailures(Box<Clearing>),
     /// `Event`, or `Done` if no post under the user's key has been accepted. It leaves the key unused. From version 6.
     FindPost { user: Text, key: Text },
+    /// A post or a batch that its node has been refusing for so long, perhaps without asking the leader. From version 7.
+    Repeat(Millis, Box<Request>),
 }
 
 impl Request {
@@ -172,6 +174,7 @@ impl Request {
             Self::PostAll(batch) => batch.is_repeatable(),
             Self::Commit(commit) => commit.key.is_some(),
             Self::Guarded(_, guard) => guard.key.is_some(),
+            Self::Repeat(_, post) => post.is_repeatable(),
             Self::Deploy { .. }
             | Self::DeployAll { is_rehearsal: false, .. }
             | Self::Upgrade { .. }
@@ -211,6 +214,7 @@ impl Request {
     pub fn wait(&self) -> Millis {
         match self {
             Self::Post { wait, .. } | Self::Event { wait, .. } => *wait,
+            Self::Repeat(_, post) => post.wait(),
             _ => 0,
         }
     }

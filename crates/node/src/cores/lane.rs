@@ -12,7 +12,7 @@ use tidewell_executor::{DoneErrand, Errand, Executor};
 use tidewell_model::cluster::MapChange;
 use tidewell_model::feed::Feed;
 use tidewell_model::near::IfQuick;
-use tidewell_model::request::Response;
+use tidewell_model::request::{Request, Response};
 use tidewell_model::run::Runner;
 use tidewell_model::storage::View;
 use tidewell_model::time::TICK;
@@ -145,7 +145,14 @@ impl<R: Runner, S: View + Send + Sync + 'static> Lane<R, S> {
 
     pub fn take_in(&mut self, now: Now, inputs: impl Iterator<Item = LaneInput<S>>) {
         self.tell_leaders(|leaders| leaders.set_time(now));
-        for input in inputs {
+        for mut input in inputs {
+            if let LaneInput::Message(
+                _,
+                Message::Call { space, request: request @ Request::Repeat(..), .. },
+            ) = &mut input
+            {
+                self.tell_leaders(|leaders| leaders.admission().unwrap_repeat(space, request));
+            }
             match input {
                 LaneInput::Message(from, message) if self.near.is_none() || self.executor.is_none() => {
                     self.receive(now, from, message)

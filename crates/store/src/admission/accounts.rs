@@ -40,7 +40,7 @@ const LONGEST_PAUSE: f32 = 3_000.0;
 const STOPPED: f32 = 20.0;
 /// Within about `MEMORY`, so many excess calls may be chance. Fewer have an advantage in proportion, up to this.
 const BY_CHANCE: f32 = 12.0;
-const MOST_ADVANTAGE: f32 = 6.0;
+pub const MOST_ADVANTAGE: f32 = 6.0;
 /// A space whose timers have not fired for this long may well be woken by one. What that has cost others fades over as long.
 const ASLEEP_AFTER: Millis = 1_000;
 const MINUTE: f32 = 60_000.0;
@@ -196,7 +196,15 @@ impl Accounts {
         if !is_free && class == Class::Usual {
             account.credit = (account.credit - weight as f32).max(-depth);
         }
-        (Entitlement { class, lead: (LEAD * account.credit / depth) as Millis, used: account.used }, account)
+        (
+            Entitlement {
+                class,
+                lead: (LEAD * account.credit / depth) as Millis,
+                used: account.used,
+                is_repeat: false,
+            },
+            account,
+        )
     }
 
     pub fn on_admitted(&mut self, space: &Name, weight: usize, class: Class) {

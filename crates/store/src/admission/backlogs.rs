@@ -5,6 +5,7 @@
 
 use tidewell_model::{HashMap, Millis, Name};
 
+use super::aftermath::Aftermath;
 use super::gauge::{Gauge, LONG_DELAY, RELEASE, long_delay};
 use super::{Finished, Micros};
 
@@ -19,6 +20,8 @@ const WAVES_OF_BACKLOG: f32 = 3.0;
 /// And for this many events, if it finishes them in the span over which its pace is taken.
 const LEAST_BOUND: f32 = 16.0;
 const PACE_SPAN: f32 = 1_000.0;
+/// In the aftermath of an overload, as a multiple of its room.
+const ROOM_OF_NEW_ONES: f32 = 2.5;
 
 #[derive(Debug, Default)]
 struct Backlog {
@@ -26,6 +29,7 @@ struct Backlog {
     /// Finished lately: they fade over the span of its pace.
     events: f32,
     waves: f32,
+    aftermath: Aftermath,
     last_wave_at: Millis,
     /// When it last ran out of events.
     emptied_at: Option<Millis>,
@@ -112,8 +116,20 @@ impl Backlogs {
         self.0.get(space)?.room(now)
     }
 
-    pub fn on_refusal(&mut self, space: &Name) {
-        self.0.get_mut(space).into_iter().for_each(|backlog| backlog.was_refused = true);
+    /// What to multiply its bound by, for a request that has this advantage `by_age`.
+    pub fn advantage(&self, space: &Name, is_repeat: bool, by_age: f32) -> f32 {
+        self.0.get(space).map_or(by_age, |it| it.aftermath.advantage(is_repeat, by_age, ROOM_OF_NEW_ONES))
+    }
+
+    pub fn on_verdict(&mut self, now: Millis, space: &Name, is_repeat: bool, is_admitted: bool) {
+        let Some(backlog) = self.0.get_mut(space) else { return };
+        if !is_repeat {
+            backlog.aftermath.on_new_request();
+        }
+        if is_admitted {
+            backlog.aftermath.on_admitted(now);
+        }
+        backlog.was_refused |= !is_admitted;
     }
 
     /// The backlog that a move leaves is no sign, but a move cures no overload either.

@@ -3,13 +3,15 @@
 //! Clients' posts and writes go on while the `window` of unfinished work has room, and otherwise wait in one fair `queue`. So
 //! what the lane cannot do yet waits where it delays nobody else, and can still be refused. That happens once the queue has
 //! proved to be a `surge`, and no burst. **Usual** calls, as many as their space has made in calm times (`accounts`), go
-//! before the **excess**, and are refused last.
+//! before the **excess**, and are refused last. Repeats of refused calls are always excess, and in an overload's
+//! `aftermath` they go last.
 //!
 //! Background work, which no client waits for, gets the time that is `spare`. Effects and triggers finish what was accepted,
 //! and are charged to the space that caused them. A space that cannot keep up with itself, on a lane that can, is limited by
 //! `backlogs`. All that is written to a store with little free disk is taken from its `rations`.
 
 mod accounts;
+mod aftermath;
 mod backlogs;
 mod gauge;
 mod queue;
@@ -23,12 +25,14 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewell_model::request::Request;
-pub(crate) use tidewell_model::seniority::{RequestTag, Seniority};
+pub(crate) use tidewell_model::seniority::RequestTag;
+use tidewell_model::seniority::Seniority;
 use tidewell_model::storage::HashRange;
 use tidewell_model::wave::Effort;
 use tidewell_model::{ApiError, Message, Millis, Name, NodeId, SpaceHash, mark, trail};
 
 use self::accounts::Accounts;
+use self::aftermath::Aftermath;
 use self::backlogs::Backlogs;
 pub use self::queue::Arrival;
 use self::queue::{Class, Entitlement, Proof, Queue, Waiting};
@@ -83,6 +87,7 @@ pub struct Admission {
     forged: Accounts,
     window: WorkLimit,
     surge: Surge,
+    aftermath: Aftermath,
     spare: Spare,
     backlogs: Backlogs,
     new_work: Queue,
@@ -101,7 +106,7 @@ pub struct Admission {
     has_moved: bool,
     /// Another lane of the node [lacks a core](Self::lacks_a_core).
     pub is_asked_to_give_way: bool,
-    pub(crate) seniority: Seniority,
+    seniority: Seniority,
     pub rations: Rations,
 }
 
@@ -166,7 +171,8 @@ impl Admission {
         let (now, weight) = (self.now, weight_of(&call.request));
         if !call.is_new_work() {
             if !matches!(call.request, Request::Wave(_) | Request::Deliver(_))
-                || !is_congested && (weight < BULK_WEIGHT || self.bulk.pass(&call, weight, Class::Excess))
+                || !is_congested
+                    && (weight < BULK_WEIGHT || self.bulk.pass(&call, weight, Entitlement::default()))
             {
                 return Some(call);
             }
@@ -177,8 +183,15 @@ impl Admission {
         trail::follow(&call.space);
         let is_free = self.is_empty() && self.surge.is_calm(now) && !self.window.is_full();
         let is_trusted = call.proof() == Proof::Token && self.surge.trusts(now, &call.space);
-        let (claim, account) = self.accounts_for(&call).on_call(&call.space, weight, is_free);
-        let claim = if is_trusted {
+        let is_repeat = self.seniority.has_any()
+            && call.ticket().is_some_and(|ticket| self.seniority.age_of_repeat(ticket, now).is_some());
+        if !is_repeat && self.seniority.has_any() {
+            self.aftermath.on_new_request();
+        }
+        let (claim, account) = self.accounts_for(&call).on_call(&call.space, weight, is_free || is_repeat);
+        let claim = if is_repeat {
+            Entitlement { class: Class::Excess, is_repeat, ..claim }
+        } else if is_trusted {
             Entitlement { class: Class::Usual, lead: accounts::LEAD as Millis, ..claim }
         } else {
             claim
@@ -186,7 +199,7 @@ impl Admission {
         let (class, cost) = (claim.class, account.cost_of(&call.request, weight));
         let by_chance = if class == Class::Usual || is_free { 1.0 } else { account.exceed(now) };
         let may_go = is_free || self.has_room(class, &call, cost);
-        if may_go && !is_congested && self.new_work.pass(&call, weight, class) {
+        if may_go && !is_congested && self.new_work.pass(&call, weight, claim) {
             self.on_admitted(&call, weight, cost, class);
             return Some(call);
         }
@@ -196,9 +209,21 @@ impl Admission {
             && self.surge.is_on(now)
             && self.window.is_above_the_mean(self.accounts.of(&call.space).held);
         let cost = if is_ahead { 2 * cost } else { cost };
-        let waiting = Waiting { call, weight, cost, since: now, advantage: by_age.max(by_chance) };
+        let advantage = self.aftermath.advantage(is_repeat, by_age.max(by_chance), accounts::MOST_ADVANTAGE);
+        let waiting = Waiting { call, weight, cost, since: now, advantage };
         self.new_work.push(waiting, claim, by_age);
         None
+    }
+
+    /// For a [`Request::Repeat`], before it is offered.
+    pub fn unwrap_repeat(&mut self, space: &Name, request: &mut Request) {
+        *request = match std::mem::replace(request, Request::Status) {
+            Request::Repeat(age, post) => {
+                ticket_of(space, &post).into_iter().for_each(|it| self.seniority.note(it, self.now, age));
+                *post
+            }
+            other => other,
+        };
     }
 
     fn has_room(&mut self, class: Class, call: &Arrival, cost: Micros) -> bool {
@@ -232,6 +257,9 @@ impl Admission {
         }
         (self.load, self.served) = (self.load + weight as f32, self.served + 1.0);
         self.surge.on_admitted(class, self.new_work.waiting);
+        if self.seniority.has_any() {
+            self.aftermath.on_admitted(self.now);
+        }
         self.has_moved = true;
         self.owed = match (self.new_work.waiting[Class::Excess as usize], class) {
             (0, _) => 0,
@@ -426,13 +454,25 @@ impl Admission {
         self.backlogs.backlog_bound_of(self.now, space)
     }
 
+    /// What to multiply that bound by for this request.
+    pub(crate) fn advantage_in(&self, space: &Name, ticket: RequestTag) -> f32 {
+        let is_repeat = self.seniority.age_of_repeat(ticket, self.now).is_some();
+        self.backlogs.advantage(space, is_repeat, self.seniority.advantage(ticket, self.now))
+    }
+
     /// A request has asked for room in such a space.
     pub(crate) fn on_verdict(&mut self, space: &Name, ticket: RequestTag, is_admitted: bool) {
+        self.backlogs.on_verdict(
+            self.now,
+            space,
+            self.seniority.age_of_repeat(ticket, self.now).is_some(),
+            is_admitted,
+        );
         if is_admitted {
-            return self.seniority.on_success(ticket);
+            self.seniority.on_success(ticket)
+        } else {
+            self.seniority.on_refusal(ticket, self.now)
         }
-        self.seniority.on_refusal(ticket, self.now);
-        self.backlogs.on_refusal(space);
     }
 
     pub(crate) fn on_lease_change(&mut self, space: &Name) {
@@ -456,14 +496,18 @@ impl Arrival {
     }
 
     fn ticket(&self) -> Option<RequestTag> {
-        let (user, key) = match &self.request {
-            Request::Post { user, key, .. } => (user.name(), key),
-            Request::PostAll(batch) => (batch.user.name(), &batch.key),
-            Request::Commit(commit) => (&commit.user, &commit.key),
-            _ => return None,
-        };
-        Some(RequestTag::new(self.space.space_hash(), user, key.as_deref()))
+        ticket_of(&self.space, &self.request)
     }
+}
+
+fn ticket_of(space: &Name, request: &Request) -> Option<RequestTag> {
+    let (user, key) = match request {
+        Request::Post { user, key, .. } => (user.name(), key),
+        Request::PostAll(batch) => (batch.user.name(), &batch.key),
+        Request::Commit(commit) => (&commit.user, &commit.key),
+        _ => return None,
+    };
+    Some(RequestTag::new(space.space_hash(), user, key.as_deref()))
 }
 
 #[cfg(test)]

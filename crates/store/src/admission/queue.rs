@@ -1,4 +1,4 @@
-//! A fair queue of calls, which keeps each space's in order.
+//! A fair queue of calls, which keeps each space's new ones in order.
 //!
 //! It has two classes, as mClock has. Usual calls go first, the oldest first, where a space that has much of its usual rate
 //! to spare counts as older. Of the excess, the space goes next that has had the least CPU time for it, as in self-clocked
@@ -47,6 +47,7 @@ pub(super) enum Proof {
 struct LineId {
     space: Name,
     proof: Proof,
+    is_repeat: bool,
 }
 
 impl Arrival {
@@ -58,8 +59,8 @@ impl Arrival {
         }
     }
 
-    fn line(&self) -> LineId {
-        LineId { space: self.space.clone(), proof: self.proof() }
+    fn line(&self, claim: Entitlement) -> LineId {
+        LineId { space: self.space.clone(), proof: self.proof(), is_repeat: claim.is_repeat }
     }
 }
 
@@ -78,6 +79,8 @@ pub struct Entitlement {
     pub lead: Millis,
     /// What `pop` last gave for the space.
     pub used: Micros,
+    /// A space's repeats have a line of their own, so that they take no new call's right.
+    pub is_repeat: bool,
 }
 
 #[derive(Debug)]
@@ -147,9 +150,9 @@ pub struct Queue {
 
 impl Queue {
     /// Whether a call may go on at once.
-    pub fn pass(&mut self, call: &Arrival, weight: usize, class: Class) -> bool {
-        let may_pass = self.turns[..=class as usize].iter().all(BTreeMap::is_empty)
-            && (self.lines.is_empty() || self.lines.get(&call.line()).is_none())
+    pub fn pass(&mut self, call: &Arrival, weight: usize, claim: Entitlement) -> bool {
+        let may_pass = self.turns[..=claim.class as usize].iter().all(BTreeMap::is_empty)
+            && (self.lines.is_empty() || self.lines.get(&call.line(claim)).is_none())
             && self.taken_this_round < ROUND_WEIGHT
             && !self.is_closed;
         self.taken_this_round += if may_pass { weight } else { 0 };
@@ -158,7 +161,7 @@ impl Queue {
 
     /// A usual call leaves that right to the first of its space that lacks it.
     pub fn push(&mut self, waiting: Waiting, claim: Entitlement, by_age: f32) {
-        let (id, is_usual) = (waiting.call.line(), claim.class == Class::Usual);
+        let (id, is_usual) = (waiting.call.line(claim), claim.class == Class::Usual);
         // A space may hold no more than is still free, so there is always room for another.
         let held = self.lines.get(&id).map_or(0, |line| line.weight);
         let most = match id.proof {

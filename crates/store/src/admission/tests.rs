@@ -1,4 +1,4 @@
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use tidewell_model::Json;
@@ -111,8 +111,8 @@ impl Lane {
         let space = usize::from(call.id.lane);
         if let Some(room) = self.admission.backlog_bound_of(&call.space) {
             let ticket = call.ticket().unwrap();
-            let fits = (self.pending[space].len() as f32)
-                < room * self.admission.seniority.advantage(ticket, self.now);
+            let fits =
+                (self.pending[space].len() as f32) < room * self.admission.advantage_in(&call.space, ticket);
             self.admission.on_verdict(&call.space, ticket, fits);
             if !fits {
                 return self.refuse(call.id);
@@ -807,38 +807,56 @@ fn known_issue_a_machine_that_loses_half_of_its_cpu_time_refuses_posts() {
     assert_eq!(refused, [0; 7], "known issue: steady posts are refused");
 }
 
-/// A lane that is four fifths full is offered twice that from 10 to 20 s. After that, so many of the posts that it
-/// then refused are repeated in each step, until all are accepted. Gives the refusals of new posts in each second, and the
-/// second of the last repeat.
-fn after_an_overload(repeats: usize) -> (Vec<usize>, usize) {
-    let (mut lane, mut keys, mut backlog) = (Lane::new(300), 0u64.., VecDeque::<u64>::new());
-    let (mut refused, mut first_new, mut last_repeat) = (vec![0; 45], 0, 0);
-    while lane.now < 45_000 {
+/// A lane that is four fifths full is offered twice that from 10 to 20 s. Refused posts are repeated as the packages do it, until
+/// all are accepted. Gives the new posts that are refused in each second, and when the last repeat was made.
+fn after_an_overload(spaces: usize) -> (Lane, Vec<usize>, Millis) {
+    let (mut lane, mut keys) = (Lane::new(spaces), 0u64..);
+    let (mut failures, mut repeats) = (BTreeMap::<u64, u32>::new(), BTreeSet::<(Millis, u64)>::new());
+    let (mut refused, mut last_repeat) = (vec![0; 58], 0);
+    let hash = |key: u64| xxhash_rust::xxh3::xxh3_64(&key.to_le_bytes());
+    while lane.now < 58_000 {
         let second = lane.now as usize / 1_000;
-        let mut posts = Vec::from_iter(keys.by_ref().take(if (10..20).contains(&second) { 160 } else { 80 }));
-        if second < 20 {
-            first_new = keys.start;
-        } else if !backlog.is_empty() {
-            posts.extend(backlog.drain(..repeats.min(backlog.len())));
-            last_repeat = second;
+        let mut posts = Vec::from_iter(keys.by_ref().take(if (10..20).contains(&second) { 32 } else { 16 }));
+        while repeats.first().is_some_and(|(at, _)| *at <= lane.now) {
+            posts.extend(repeats.pop_first().map(|(_, key)| key));
+            last_repeat = lane.now;
         }
-        for key in posts {
-            lane.post(1 + xxhash_rust::xxh3::xxh3_64(&key.to_le_bytes()) as usize % 300, key);
+        posts.sort_by_key(|&key| hash(key + lane.now));
+        posts.into_iter().for_each(|key| lane.post(1 + hash(key) as usize % spaces, key));
+        lane.step(20.0);
+        for key in lane.refused_keys.drain(..) {
+            let count = failures.entry(key).or_default();
+            let pause = tidewell_model::backoff(50, 2_000, *count);
+            repeats.insert((lane.now + pause / 2 + hash(key + lane.now) % (pause / 2), key));
+            refused[second] += usize::from(*count == 0);
+            *count += 1;
         }
-        lane.step(100.0);
-        backlog.extend(lane.refused_keys.iter().filter(|&&key| key < first_new));
-        refused[second] += lane.refused_keys.drain(..).filter(|&key| key >= first_new).count();
     }
-    (refused, last_repeat)
+    (lane, refused, last_repeat)
 }
 
 #[test]
-#[should_panic(expected = "known issue: new posts are refused")]
-fn known_issue_repeats_of_refused_posts_keep_a_lane_refusing_new_ones() {
-    assert_eq!(after_an_overload(0).0[22..], [0; 23], "without repeats it recovers");
-    let (refused, last_repeat) = after_an_overload(40);
-    assert!(last_repeat < 40 && refused[last_repeat + 2..].iter().all(|&it| it == 0), "{refused:?}");
-    assert!(refused[22..].iter().all(|&it| it == 0), "known issue: new posts are refused: {refused:?}");
+fn new_posts_are_taken_again_a_second_after_an_overload_and_its_repeats_get_all_that_they_leave() {
+    for spaces in [1, 5, 300, 3_000] {
+        let (lane, refused, last_repeat) = after_an_overload(spaces);
+        let waits = Vec::from_iter(lane.seconds[21..58].iter().map(Second::p99));
+        assert!(refused[19] > 0 && refused[21..].iter().all(|&it| it == 0), "{spaces}: {refused:?}");
+        // 12,000 posts are left over, and the lane has room for 400 a second.
+        assert!(
+            last_repeat < 53_000 && waits.iter().all(|&it| it <= 250),
+            "{spaces}: {last_repeat}, {waits:?}"
+        );
+    }
+}
+
+#[test]
+fn a_repeat_that_only_its_node_has_refused_counts_as_one() {
+    let mut lane = Lane::new(1);
+    let Arrival { space, request, .. } = lane.call(1, 7, Json::NULL);
+    let (ticket, mut repeat) =
+        (ticket_of(&space, &request).unwrap(), Request::Repeat(9_000, request.clone().into()));
+    lane.admission.unwrap_repeat(&space, &mut repeat);
+    assert_eq!((repeat, lane.admission.seniority.age_of_repeat(ticket, 1_000)), (request, Some(10_000)));
 }
 
 #[test]

@@ -20,7 +20,7 @@ use self::gathered::Gathered;
 use self::parts::TendsAllRows;
 pub use self::writes::Writes;
 use super::{Cache, Overdraft, Unwritten};
-use crate::admission::{Finished, Ration, Seniority};
+use crate::admission::{Admission, Finished, Ration};
 use crate::format::{Family, Header, KeyPart, Reader, Row};
 use crate::known_keys::KnownKeys;
 use crate::problem::{Problem, Result};
@@ -48,7 +48,7 @@ pub struct Setting<'a> {
     pub cache_bytes: usize,
     /// New events are refused once this many are pending, times their request's advantage.
     pub backlog_bound: Option<f32>,
-    pub seniority: &'a Seniority,
+    pub admission: &'a Admission,
     pub wave_bytes: usize,
     pub trigger_bytes: usize,
     pub backlog_events: u64,

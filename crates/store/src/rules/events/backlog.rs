@@ -182,7 +182,7 @@ impl Edit<'_, part::Queue> {
         let bound = self.setting.backlog_bound.map(|bound| {
             let ticket = RequestTag::new(self.space().space_hash(), user, key.map(|key| &**key));
             *self.gathered.applicant_mut() = Some(ticket);
-            (bound * self.setting.seniority.advantage(ticket, self.setting.now.mono)).ceil() as u64
+            (bound * self.setting.admission.advantage_in(self.space(), ticket)).ceil() as u64
         });
         let (bound, limit) = (bound.unwrap_or(u64::MAX), self.setting.backlog_events);
         let (pending, now) = (self.header.pending_events, self.setting.now.wall);

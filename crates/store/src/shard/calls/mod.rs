@@ -221,6 +221,7 @@ impl Shard {
             Request::Changes(..) => {
                 Err(Problem::refused(ErrorCode::BadRequest, "changes are asked of a whole shard"))
             }
+            Request::Repeat(..) => Err(Problem::refused(ErrorCode::BadRequest, "a repeat holds a post")),
             Request::Status => self.status(call),
             Request::InjectFault(InjectedFault::Load { prefix, mode }) => {
                 self.run(call, |edit| edit.commits().inject_fault(prefix, mode).map(|()| Response::Done))

@@ -120,7 +120,7 @@ impl Shard {
             retention: self.config.retention,
             cache_bytes: self.config.cache_bytes / 2,
             backlog_bound: context.admission.backlog_bound_of(space),
-            seniority: &context.admission.seniority,
+            admission: context.admission,
             wave_bytes: self.config.wave_bytes.min(most_wave_bytes(ration)),
             trigger_bytes: self.config.trigger_bytes,
             backlog_events: self.config.backlog_events,
