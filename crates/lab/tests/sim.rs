@@ -370,6 +370,11 @@ fn a_store_whose_link_is_choked_soon_leads_nothing_and_gets_nothing_back_meanwhi
 }
 
 #[test]
+fn an_import_waits_for_a_copy_that_falls_behind_and_events_do_not() {
+    tidewell_lab::sim::run_import_beside_a_full_engine(0).unwrap();
+}
+
+#[test]
 fn no_leadership_moves_while_all_stores_are_overloaded() {
     for seed in 0..2 {
         tidewell_lab::sim::run_overload_everywhere(seed).unwrap();

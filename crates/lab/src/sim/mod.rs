@@ -75,7 +75,7 @@ pub use self::nearly_full::run_new_leaders_on_a_nearly_full_disk;
 pub use self::put_back::run_put_back;
 pub use self::ready::run_readiness;
 pub use self::releases::run_releases;
-pub use self::relief::{run_choked_link, run_overload_everywhere};
+pub use self::relief::{run_choked_link, run_import_beside_a_full_engine, run_overload_everywhere};
 pub use self::requests::run_requests;
 pub use self::schedules::{WrongClocks, run_schedules, run_schedules_with};
 pub use self::served::{Trouble, run_served};

@@ -1,11 +1,12 @@
-//! Faults in which the wrong store looks like the one with room.
+//! Stores that lack the capacity for their part: on a link, on all cores, or in an engine.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use serde_json::{Map, json};
 use tidewell_model::NodeId;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::calm::PLAIN;
 use super::fleet::Fleet;
@@ -105,6 +106,48 @@ pub fn run_overload_everywhere(seed: u64) -> Result<Passed> {
             ensure!(has_rejoined == Some(false), "all copies of the rebooted store have recovered");
             ensure!(leaderships() == before, "the stores led {before:?}, and now {:?}", leaderships());
             Ok(Passed::of(&world, BTreeMap::new()))
+        };
+        tokio::select! {
+            biased;
+            result = operator => result,
+            () = clients.keep_posting() => unreachable!("their rate stays"),
+        }
+    })
+}
+
+/// A store's engine takes nothing for a while. An import must slow down for its copies, and events must not.
+pub fn run_import_beside_a_full_engine(seed: u64) -> Result<Passed> {
+    run_alone(async move {
+        let knobs =
+            |rng: &mut _| Knobs { stores_execute: true, pending_bytes: 64 << 10, ..Knobs::of_a_fleet(rng) };
+        let world = World::new(seed, knobs);
+        let mut fleet = Fleet::new(world.clone(), 3, PLAIN)?;
+        fleet.start(0).await?;
+        let clients = Clients::new(&world, fleet.hosts[..2].iter().flatten(), RATE).await?;
+        let import_for = async |span: Duration| {
+            let (until, mut commits) = (Instant::now() + span, 0);
+            while Instant::now() < until {
+                let key = world.elapsed().to_string();
+                let docs = Map::from_iter((0..1_000).map(|row| (row.to_string(), json!(key))));
+                clients.client.commit("import", &json!({ "set": docs }), &key).await?;
+                commits += 1;
+            }
+            anyhow::Ok(commits / span.as_secs())
+        };
+        let operator = async {
+            fleet.hosts[2][0].conditions().engine_is_clogged = true;
+            // It hands its own shards over meanwhile.
+            sleep(CALM).await;
+            import_for(CALM / 2).await?;
+            let since = world.elapsed();
+            let slowed = import_for(CALM).await?;
+            let counts = clients.counts_since(since);
+            ensure!(counts["failed"] == 0 && counts["longest wait"] <= 250, "clients saw {counts:?}");
+            fleet.hosts[2][0].conditions().engine_is_clogged = false;
+            sleep(CALM / 2).await;
+            let usual = import_for(2 * SECOND).await?;
+            ensure!(slowed == 1 && usual >= 10, "{slowed} commits a second, and then {usual}");
+            Ok(Passed::of(&world, counts))
         };
         tokio::select! {
             biased;

@@ -43,6 +43,7 @@ impl<S> News<S> {
             | Item::MoveIsDue(_)
             | Item::Split(..)
             | Item::Congested(..)
+            | Item::Outruns(..)
             | Item::NearlyFull(_)
             | Item::Room(..)
             | Item::Http(_) => true,
@@ -72,6 +73,8 @@ pub enum Item {
     Route(Route),
     /// Whether the shard should take no new work, for the sake of its disks or a new copy.
     Congested(Session, bool),
+    /// Whether large writes to the shard would leave a copy behind.
+    Outruns(Session, bool),
     /// That store's disk is nearly full.
     NearlyFull(NodeId),
     /// What that store's disk can take.

@@ -212,6 +212,9 @@ impl<S: View> Leaders<S> {
                 Item::Congested(session, is_congested) => {
                     self.of(session).into_iter().for_each(|led| led.is_group_congested = is_congested);
                 }
+                Item::Outruns(session, outruns) => {
+                    self.of(session).into_iter().for_each(|led| led.outruns_a_copy = outruns);
+                }
                 Item::SpaceBytes(bytes) => {
                     self.config.space_bytes = bytes;
                     self.led.iter_mut().for_each(|led| led.rules.set_space_bytes(bytes));
@@ -322,7 +325,6 @@ impl<S: View> Leaders<S> {
                 self.lobby.hold(from, message)
             }
             Message::Call { id, space, request, issued } => {
-                let is_congested = self.led.is_congested(space.space_hash(), self.around.pending_bytes);
                 let mut seems_forged = false;
                 if let Request::Hook(delivery) = &request
                     && let Some(led) = self.led.serving(space.space_hash())
@@ -331,11 +333,9 @@ impl<S: View> Leaders<S> {
                         seems_forged = rules.seems_forged(context, &space, delivery)
                     });
                 }
-                let call = self
-                    .around
-                    .admission
-                    .offer(Arrival { from, id, space, request, issued, seems_forged }, is_congested);
-                if let Some(call) = call {
+                let call = Arrival { from, id, space, request, issued, seems_forged };
+                let must_wait = self.led.holds_back(&call, self.around.pending_bytes, self.around.now.mono);
+                if let Some(call) = self.around.admission.offer(call, must_wait) {
                     self.take_in(call);
                 }
             }
@@ -353,7 +353,7 @@ impl<S: View> Leaders<S> {
 
     fn take_in(&mut self, call: Arrival) {
         let hash = call.space.space_hash();
-        if let Some(led) = self.led.serving(hash) {
+        if let Some(led) = self.led.taking(&call, self.around.now.mono) {
             return led.run(&mut self.around, |rules, context| rules.take_call(context, call));
         }
         let Arrival { from, id, space, request, issued, .. } = call;
@@ -486,12 +486,12 @@ impl<S: View> Leaders<S> {
 
     /// Takes in a few of the clients' calls that have waited and now have room, and adds their spaces.
     pub(super) fn take_waiting(&mut self, spaces: &mut Vec<Name>) {
-        let pending_bytes = self.around.pending_bytes;
+        let (pending_bytes, now) = (self.around.pending_bytes, self.around.now.mono);
         for _ in 0..WAITING_CALLS_AT_ONCE {
             if self.around.admission.is_empty() {
                 return;
             }
-            let next = self.around.admission.next(|hash| self.led.is_congested(hash, pending_bytes));
+            let next = self.around.admission.next(|call| self.led.holds_back(call, pending_bytes, now));
             let Some(call) = next else { return };
             spaces.extend((!spaces.contains(&call.space)).then(|| call.space.clone()));
             self.take_in(call);
@@ -501,9 +501,9 @@ impl<S: View> Leaders<S> {
     /// Takes in what may wait no longer, and gathers what need not wait for a commit.
     pub(super) fn flush(&mut self) {
         if !self.around.admission.is_empty() {
-            let pending_bytes = self.around.pending_bytes;
+            let (pending_bytes, now) = (self.around.pending_bytes, self.around.now.mono);
             while let Some(call) =
-                self.around.admission.next_due(|hash| self.led.is_congested(hash, pending_bytes))
+                self.around.admission.next_due(|call| self.led.holds_back(call, pending_bytes, now))
             {
                 self.take_in(call);
             }

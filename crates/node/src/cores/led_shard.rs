@@ -46,6 +46,7 @@ pub(super) struct LedShard {
     pub pending: Pending,
     /// As the Raft thread last said.
     pub is_group_congested: bool,
+    pub outruns_a_copy: bool,
     /// The Raft thread waits to hear that no attempt at a request is under way.
     pub is_winding_down: bool,
     layers: Layers,
@@ -65,6 +66,7 @@ impl LedShard {
             out,
             pending,
             is_group_congested: false,
+            outruns_a_copy: false,
             is_winding_down: false,
             layers: Layers { open: 1, committed: 0 },
             written_at: None,

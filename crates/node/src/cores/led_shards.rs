@@ -1,9 +1,14 @@
 //! The shards that a lane leads, found by a space's hash. Each event asks several times.
 
-use tidewell_model::SpaceHash;
+use tidewell_model::{Millis, SpaceHash};
+use tidewell_store::Arrival;
 
 use super::delegation::Session;
 use super::led_shard::LedShard;
+
+/// While a shard outruns one of its copies, a lane takes a row or a kilobyte of large writes in each millisecond, and one
+/// such write at least this often.
+const LONGEST_PAUSE_OF_IMPORTS: Millis = 1_000;
 
 #[derive(Default)]
 pub(super) struct LedShards {
@@ -11,6 +16,7 @@ pub(super) struct LedShards {
     first_hashes: Vec<SpaceHash>,
     shards: Vec<LedShard>,
     first_in_turn: usize,
+    imports_at: Millis,
 }
 
 impl LedShards {
@@ -23,8 +29,22 @@ impl LedShards {
         self.place_of(hash).map(|place| &mut self.shards[place])
     }
 
-    pub fn is_congested(&self, hash: SpaceHash, pending_bytes: usize) -> bool {
-        self.place_of(hash).is_some_and(|place| self.shards[place].is_congested(pending_bytes))
+    /// Whether the call must wait for its shard's copies. Events do not wait for one that the quorum can do without.
+    pub fn holds_back(&self, call: &Arrival, pending_bytes: usize, now: Millis) -> bool {
+        self.place_of(call.space.space_hash()).map(|place| &self.shards[place]).is_some_and(|shard| {
+            shard.is_congested(pending_bytes)
+                || shard.outruns_a_copy && now < self.imports_at && call.weight_as_import().is_some()
+        })
+    }
+
+    /// The shard that is to take the call.
+    pub fn taking(&mut self, call: &Arrival, now: Millis) -> Option<&mut LedShard> {
+        let place = self.place_of(call.space.space_hash())?;
+        let shard = &mut self.shards[place];
+        if let Some(weight) = shard.outruns_a_copy.then(|| call.weight_as_import()).flatten() {
+            self.imports_at = now + LONGEST_PAUSE_OF_IMPORTS.min(weight as Millis);
+        }
+        Some(shard)
     }
 
     /// All of them, for work in which the first may use up what they share.

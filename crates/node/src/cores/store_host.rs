@@ -65,6 +65,7 @@ struct Delegated {
     term: u64,
     route: Route,
     is_congested: bool,
+    outruns: bool,
     /// Those that have yet to hand in their last proposal.
     open_lanes: usize,
     ends_at: Option<Millis>,
@@ -517,6 +518,10 @@ impl<E: Engine> StoreHost<E> {
             if std::mem::replace(&mut shard.is_congested, is_congested) != is_congested {
                 tell_all(&mut self.news, || Item::Congested(shard.session, is_congested));
             }
+            let outruns = self.replicas.outruns_a_copy(group);
+            if std::mem::replace(&mut shard.outruns, outruns) != outruns {
+                tell_all(&mut self.news, || Item::Outruns(shard.session, outruns));
+            }
             if let Some(route) = self.replicas.route(group).filter(|route| *route != shard.route) {
                 tell_all(&mut self.news, || Item::Route(route.clone()));
                 shard.route = route;
@@ -731,8 +736,16 @@ impl<E: Engine> StoreHost<E> {
         let (session, open_lanes) = (Session { group, leadership }, self.news.len());
         self.succession.on_begin(self.millis(), session);
         tell_all(&mut self.news, || Item::Begin(session, route.clone(), age_clock.clone()));
-        let shard =
-            Delegated { session, age_clock, term, route, is_congested: false, open_lanes, ends_at: None };
+        let shard = Delegated {
+            session,
+            age_clock,
+            term,
+            route,
+            is_congested: false,
+            outruns: false,
+            open_lanes,
+            ends_at: None,
+        };
         self.delegated.insert(group, shard);
     }
 

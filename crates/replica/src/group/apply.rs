@@ -63,6 +63,11 @@ impl<T> Group<T> {
         }
     }
 
+    /// Whether it has entries to apply, and the engine's room is kept for leaders.
+    pub fn waits_behind_leaders(&self, context: &Context<T>) -> bool {
+        self.leadership.is_none() && !self.has_room_to_apply(context) && self.can_apply(context)
+    }
+
     fn can_apply(&self, context: &Context<T>) -> bool {
         let (log, applied) = (&self.raft.raft_log, self.record.applied.index);
         self.record.has_state()

@@ -46,6 +46,14 @@ impl<E: Engine, T> Replicas<E, T> {
         })
     }
 
+    /// Whether large writes to a group that this node leads should wait, so that its voters stay current, and so do this
+    /// node's other copies.
+    pub fn outruns_a_copy(&self, id: ShardId) -> bool {
+        let context = &self.context;
+        self.groups.get(&id).is_some_and(|group| group.is_outrunning_a_voter(context))
+            || context.strain.is_full && self.groups.values().any(|it| it.waits_behind_leaders(context))
+    }
+
     pub fn end_delegation(&mut self, id: ShardId) {
         self.groups.get_mut(&id).into_iter().for_each(|group| group.end_delegation(&mut self.context));
     }

@@ -240,6 +240,39 @@ fn in_a_bulk_load() -> Cluster {
 }
 
 #[test]
+fn large_writes_are_to_wait_for_a_voter_that_lags_in_a_bulk_load_but_not_for_ever_or_for_a_dead_one() {
+    for trouble in ["a full engine", "a slow log", "death"] {
+        let mut cluster = in_a_bulk_load();
+        assert!(!cluster.core(0).outruns_a_copy(1));
+        match trouble {
+            "a full engine" => cluster.nodes[2].disk.engine.clog(true),
+            "a slow log" => cluster.nodes[2].least_disk_delay_ms = 3_000,
+            _ => cluster.crash(2),
+        }
+        load(&mut cluster, 2_500);
+        assert_eq!(cluster.core(0).outruns_a_copy(1), trouble != "death", "{trouble}");
+        load(&mut cluster, 65_000);
+        assert!(!cluster.core(0).outruns_a_copy(1), "{trouble}");
+    }
+}
+
+#[test]
+fn a_stores_own_large_writes_leave_its_engines_room_to_the_copies_that_it_follows_with() {
+    let mut cluster = Cluster::new(1, 3, 3, crate::serving::usual);
+    let leader = cluster.leader(1).unwrap();
+    assert!((2..=3).any(|group| cluster.leader(group) != Some(leader)));
+    cluster.nodes[leader].disk.engine.clog(true);
+    cluster.run(200);
+    assert!(!cluster.core(leader).outruns_a_copy(1));
+    (0..SPACES).for_each(|space| cluster.offer_write(space));
+    cluster.run(500);
+    assert!(cluster.core(leader).outruns_a_copy(1));
+    cluster.nodes[leader].disk.engine.clog(false);
+    cluster.run(500);
+    assert!(!cluster.core(leader).outruns_a_copy(1));
+}
+
+#[test]
 fn a_leader_whose_syncs_are_slow_for_seconds_of_a_bulk_load_keeps_its_group() {
     for (sync_ms, span) in [(300, 60_000), (800, 10_000), (2_000, 2_000)] {
         let mut cluster = in_a_bulk_load();

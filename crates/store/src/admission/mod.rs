@@ -29,7 +29,7 @@ pub(crate) use tidewell_model::seniority::RequestTag;
 use tidewell_model::seniority::Seniority;
 use tidewell_model::storage::HashRange;
 use tidewell_model::wave::Effort;
-use tidewell_model::{ApiError, Message, Millis, Name, NodeId, SpaceHash, mark, trail};
+use tidewell_model::{ApiError, Message, Millis, Name, NodeId, mark, trail};
 
 use self::accounts::Accounts;
 use self::aftermath::Aftermath;
@@ -274,7 +274,7 @@ impl Admission {
     }
 
     /// The next client's call that has waited, and now has room. The last must have been handled.
-    pub fn next(&mut self, is_congested: impl Fn(SpaceHash) -> bool) -> Option<Arrival> {
+    pub fn next(&mut self, is_congested: impl Fn(&Arrival) -> bool) -> Option<Arrival> {
         let now = self.now;
         let usual_waits = self.new_work.waiting[Class::Usual as usize] > 0;
         let trickles = !self.surge.is_on(now) && !usual_waits && now >= self.excess_went_at + TRICKLE;
@@ -298,7 +298,7 @@ impl Admission {
     }
 
     /// The next call that goes on without room: a large wave or delivery, or a client's that may wait no longer.
-    pub fn next_due(&mut self, is_congested: impl Fn(SpaceHash) -> bool) -> Option<Arrival> {
+    pub fn next_due(&mut self, is_congested: impl Fn(&Arrival) -> bool) -> Option<Arrival> {
         if let Some((waiting, _)) = self.bulk.pop(self.now, Class::Excess, &is_congested, |_| true) {
             return Some(waiting.call);
         }

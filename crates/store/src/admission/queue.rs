@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tidewell_model::message::CallId;
 use tidewell_model::request::Request;
-use tidewell_model::{Millis, Name, NodeId, SpaceHash};
+use tidewell_model::{Millis, Name, NodeId};
 
 use super::Micros;
 use crate::by_space::BySpace;
@@ -246,13 +246,13 @@ impl Queue {
         &mut self,
         now: Millis,
         class: Class,
-        is_congested: impl Fn(SpaceHash) -> bool,
+        is_congested: impl Fn(&Arrival) -> bool,
         has_room: impl FnOnce(&Waiting) -> bool,
     ) -> Option<(Waiting, Option<Micros>)> {
         while self.taken_this_round < ROUND_WEIGHT {
             let id = self.turns[class as usize].first_key_value()?.1.clone();
             let line = self.lines.get_mut(&id).expect("a space with a turn has a line");
-            if is_congested(id.space.space_hash()) {
+            if is_congested(&line.calls[0].call) {
                 self.park(now, id);
             } else if line.must_refuse_first(now, self.surges) {
                 self.refuse_surplus(now, id);
@@ -269,13 +269,13 @@ impl Queue {
     pub fn pop_overdue(
         &mut self,
         now: Millis,
-        is_congested: impl Fn(SpaceHash) -> bool,
+        is_congested: impl Fn(&Arrival) -> bool,
     ) -> Option<(Waiting, Option<Micros>)> {
         while self.taken_this_round < 2 * ROUND_WEIGHT {
             let id = self.overdue.pop_front()?;
             if self.lines.get(&id).is_none_or(|line| now < line.calls[0].since + BURST_WAIT) {
                 continue;
-            } else if is_congested(id.space.space_hash()) {
+            } else if is_congested(&self.lines[&id].calls[0].call) {
                 self.park(now, id);
             } else {
                 self.overdue.push_back(id.clone());

@@ -3,6 +3,15 @@
 use tidewell_model::Json;
 use tidewell_model::request::Request;
 
+use super::{Arrival, BULK_WEIGHT};
+
+impl Arrival {
+    /// `None` unless it is a client's large write.
+    pub fn weight_as_import(&self) -> Option<usize> {
+        self.is_new_work().then(|| weight_of(&self.request)).filter(|&weight| weight >= BULK_WEIGHT)
+    }
+}
+
 pub fn weight_of(request: &Request) -> usize {
     let size = |value: &Option<Json>| value.as_ref().map_or(0, Json::byte_len);
     let (rows, bytes) = match request {

@@ -3,7 +3,6 @@
 use tidewell_model::{Millis, NodeId, mark};
 
 use super::Follower;
-use crate::Reluctance;
 use crate::context::Context;
 use crate::group::Group;
 use crate::group::headway::Headway;
@@ -11,6 +10,7 @@ use crate::group::slow_disk::Indexes;
 use crate::layout::raft_id;
 use crate::pace::BRAKE_AT_PERCENT;
 use crate::wire::{Beat, RaftMessage};
+use crate::{Config, Reluctance};
 
 impl<T> Group<T> {
     pub(in crate::group) fn beat(&mut self, context: &mut Context<T>) {
@@ -95,6 +95,20 @@ impl<T> Group<T> {
     pub fn follower_lags(&self, now: Millis) -> impl Iterator<Item = (NodeId, Millis)> {
         self.leadership.iter().flat_map(|leadership| &leadership.followers).map(move |it| {
             (it.node, if it.keeps_up { 0 } else { it.lag.max(now - it.kept_up_at.max(it.since)) })
+        })
+    }
+
+    /// Whether this copy leads, and a bulk load is leaving another voter behind. The quorum does not wait for that one.
+    pub fn is_outrunning_a_voter(&self, context: &Context<T>) -> bool {
+        let Some(leadership) = &self.leadership else { return false };
+        let Config { election_ms, quiet_ms, .. } = context.config;
+        leadership.followers.iter().any(|it| {
+            // One that has not caught up in all that time has another trouble.
+            !it.keeps_up
+                && context.now - it.kept_up_at.max(it.since) < 2 * quiet_ms
+                && context.now - it.heard < election_ms
+                && (it.reluctance == Reluctance::Full || context.is_in_bulk() && it.lag >= election_ms / 2)
+                && self.record.layout.is_voter(it.node)
         })
     }
 
