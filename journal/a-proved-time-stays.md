@@ -47,7 +47,7 @@ A timer that must wait stays where it is, and the scan stops there. Giving it a 
 
 **What no rule can serve.** A machine misses a short suspend, stamps an event, and dies before any other has read its clock. Or all that saw it restart. Every row and reading is then that of a right clock and a cancel that is late.
 
-**Cost.** After a clock has been slow, a cancel of a timer from around that time can be late by that much, and still count.
+**Cost.** After a clock has been slow, a cancel of a timer from around that time could be late by that much, and still count. It is now [listed instead](cancels-in-doubt.md).
 
 ## One wrong clock beside a dead machine
 

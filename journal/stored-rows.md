@@ -123,6 +123,7 @@ second at which the period ends, and the other by the next.
 Each lane saves the clock and the shard's [version](rolling-upgrades.md) with its writes, at most once a second, and before a split for both halves. That row is in Data, under the shard's first hash,
 a zero byte and the lane's number (2). A new leader goes on from the latest. Formats 1 to 3 have none, so there it first reads all headers, and takes their latest.
 From version 5, a restored cluster's shards also have the time of that restore, with two bytes of 255 before the lane's number.
+From version 7, a lane may have the spans of [stamps that may be early](bugs/a-wide-reading-hides-a-fall.md), with six such bytes and `early` before it.
 
 - A key's digest is the first 16 bytes of BLAKE3 over the length of the user's name (2), that name and the key.
 - A request's hash does not depend on the cluster's secret, except for a secret's value, which a disk alone must not let anyone test guesses at.

@@ -69,4 +69,5 @@ enum Kind {
     LastRestore(format::restores::LastRestore),
     ChangeLogAuthors(crate::change_log::Authors),
     UsedKeys(tidewell_model::used_keys::UsedKeys),
+    EarlyStamps(format::early_stamps::EarlyStamps),
 }

@@ -94,6 +94,18 @@ impl<'a> Clocks<'a> {
             && !self.were_two_wrong(first.truly, judged_at.max(second.truly))
     }
 
+    /// Whether the second stamp is late by a second at most, and a store's clock has been wrong since about the first.
+    pub fn leave_open(&self, delay: Millis, first: Stamp, second: Stamp, judged_at: UnixMs) -> bool {
+        let was_wrong = |it: &WallClock| {
+            it.store.is_some()
+                && it.error_ms != 0
+                && it.from <= judged_at.max(second.truly)
+                && first.truly <= it.until + MEMORY_MS
+        };
+        (1..=EARLY_MS).contains(&second.shown.saturating_sub(first.shown + delay))
+            && self.walls.iter().any(was_wrong)
+    }
+
     /// Whether `delay` has passed between the two, in truth or by a clock that counts.
     pub fn may_have_passed(&self, delay: Millis, first: Stamp, second: Stamp) -> bool {
         let (due, end) =

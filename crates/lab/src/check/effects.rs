@@ -58,6 +58,18 @@ impl Sent<'_> {
         })
     }
 
+    fn may_be_left_open(&self, clocks: &Clocks) -> bool {
+        self.cancelled_late_by.is_some_and(|run| {
+            let ran_at = clocks.true_time_of(run.space, run.committed).unwrap_or(0);
+            clocks.leave_open(
+                self.send.delay_ms,
+                acceptance(self.by, clocks),
+                acceptance(run, clocks),
+                ran_at,
+            )
+        })
+    }
+
     /// Otherwise a clock that was ahead may have let it fall due first.
     fn is_cancelled_in_time(&self, clocks: &Clocks) -> bool {
         self.cancelled_by
@@ -105,9 +117,22 @@ pub fn check(index: &Index, Sends { all: sent, .. }: &Sends, failures: &Failures
     let by_tag: BTreeMap<Tag, &Sent> = sent.iter().map(|sent| (sent.send.script.tag, sent)).collect();
     for plan in index.judged_plans().filter(|plan| plan.send.is_some()) {
         let tag = plan.script.tag;
-        let has_left =
-            !index.runs(tag).is_empty() || !index.replies(tag).is_empty() || failures.standing.contains(&tag);
+        let has_arrived = !index.runs(tag).is_empty() || !index.replies(tag).is_empty();
+        let has_left = has_arrived || failures.standing.contains(&tag);
         match by_tag.get(&tag) {
+            // A restore may have undone a listing that is not standing.
+            Some(sent)
+                if failures.undecided.contains(&tag) && (failures.standing.contains(&tag) || !has_left) =>
+            {
+                verdict.count("cancels that no clock can judge");
+                if has_arrived || !sent.may_be_left_open(&index.clocks) {
+                    verdict.flag(
+                        Violation::NeedlessFailure,
+                        sent.by.space,
+                        format_args!("{sent:?} was listed"),
+                    );
+                }
+            }
             Some(sent) if !has_left && sent.is_cancelled_far_too_late(&index.clocks) => {
                 verdict.flag(
                     Violation::EffectLost,

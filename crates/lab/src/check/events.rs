@@ -21,6 +21,8 @@ pub struct Failures {
     rejected: BTreeSet<Tag>,
     at_the_end: BTreeSet<Tag>,
     floods: BTreeSet<Tag>,
+    /// The check of effects asks for their cause.
+    pub undecided: BTreeSet<Tag>,
 }
 
 impl Failures {
@@ -94,6 +96,7 @@ fn check_failures(history: &[Record], index: &Index, verdict: &mut Verdict) -> F
             _ => "other failures",
         });
         let is_explained = match failure.tag.and_then(|tag| index.plans.get(&tag)) {
+            Some(plan) if failure.is_undecided() => plan.send.is_some(),
             Some(plan) if failure.is_for_triggers() => index.has_too_many_triggers(plan),
             Some(plan) => !(code == "rejected" && is_heard(plan)) && has_cause(index, plan, code, record),
             // Nothing else can fail a reply or a trigger.
@@ -114,6 +117,7 @@ fn check_failures(history: &[Record], index: &Index, verdict: &mut Verdict) -> F
         failures.ever.extend(failure.tag);
         failures.standing.extend(failure.tag.filter(|_| !is_in_doubt(&backups, record)));
         failures.rejected.extend(failure.tag.filter(|_| code == "rejected"));
+        failures.undecided.extend(failure.tag.filter(|_| failure.is_undecided()));
         failures.floods.extend(failure.tag.filter(|_| failure.is_for_triggers()));
         if matches!(record.entry, Entry::FailureLeft(_)) {
             failures.at_the_end.extend(failure.tag);

@@ -275,6 +275,11 @@ impl Failure {
         self.code == "limit_exceeded" && self.message.contains("onChange events")
     }
 
+    /// Whether it is a delayed send whose cancel no clock can judge.
+    pub fn is_undecided(&self) -> bool {
+        self.code == "undeliverable" && self.message.contains("cancelled in time")
+    }
+
     /// The target that is said to have lost effects, and their numbers.
     pub fn lost_effects(&self) -> Option<(&str, RangeInclusive<u64>)> {
         let rest = self.message.strip_prefix("the space \"").filter(|_| self.code == "undeliverable")?;

@@ -1,7 +1,7 @@
 //! Timers of many seconds, their cancels and `Date.now()`, under faults and one wrong clock. Only the true time judges them.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -102,10 +102,13 @@ async fn check(client: &Client, timers: impl Iterator<Item = Timer>) -> Result<B
             times.entry((space, seq)).or_default().push(stamp.truly - EPOCH_MS);
         }
     }
-    let mut counts = BTreeMap::new();
+    let (mut counts, mut undecided) = (BTreeMap::new(), BTreeSet::new());
     for space in SPACES {
-        let failures = client.failures(space).await?;
-        ensure!(failures.is_empty(), "{space} has {failures:?}");
+        for failure in client.failures(space).await? {
+            let message = failure["error"]["message"].as_str().unwrap_or_default();
+            ensure!(message.contains("cancelled in time"), "{space} has {failure}");
+            undecided.extend(failure["payload"].as_str().map(String::from));
+        }
     }
     for timer in timers {
         let span_of = |Post(seq, span): &Post| {
@@ -114,15 +117,22 @@ async fn check(client: &Client, timers: impl Iterator<Item = Timer>) -> Result<B
             within.clone().min().zip(within.max()).context("a seq has no time")
         };
         let (set, cancel) = (span_of(&timer.set)?, span_of(&timer.cancel)?);
+        let mut stamps = Vec::new();
         for (stream, (from, until)) in [("set", set), ("cancel", cancel)] {
             let shown = client.get(timer.space, &format!("{stream}-{}", timer.key)).await?;
             let shown = shown.as_u64().context("an event has not run")?;
             let error = shown.abs_diff(shown.clamp(EPOCH_MS + from, EPOCH_MS + until));
             ensure!(error <= EARLY_MS, "Date.now() was {error} ms off in the {stream} of {timer:?}");
+            stamps.push(shown);
         }
+        let seems_late_by = stamps[1].saturating_sub(stamps[0] + timer.delay);
         let due = set.0 + timer.delay;
         let rings: Option<Vec<Seq>> = serde_json::from_value(client.get(timer.space, &timer.key).await?)?;
-        let fate = if let Some(rings) = &rings {
+        let fate = if undecided.contains(&timer.key) {
+            let is_open = rings.is_none() && (1..=EARLY_MS).contains(&seems_late_by);
+            ensure!(is_open, "{timer:?} was listed, with a cancel that seems {seems_late_by} ms late");
+            "cancels that no clock can judge"
+        } else if let Some(rings) = &rings {
             ensure!(rings.len() == 1, "{timer:?} rang at the seqs {rings:?}");
             let (_, rang) = span_of(&Post(rings[0], 0..=Millis::MAX))?;
             let (early, ahead) = (due.saturating_sub(rang), due.saturating_sub(cancel.1));
@@ -132,6 +142,7 @@ async fn check(client: &Client, timers: impl Iterator<Item = Timer>) -> Result<B
         } else {
             let late = cancel.0.saturating_sub(set.1 + timer.delay);
             ensure!(late <= EARLY_MS, "{timer:?} was cancelled {late} ms late");
+            ensure!(seems_late_by == 0, "{timer:?} was cancelled {seems_late_by} ms late by its stamps");
             "timers cancelled"
         };
         *counts.entry(fate.into()).or_default() += 1;

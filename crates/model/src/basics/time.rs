@@ -1,5 +1,6 @@
 //! Time as the cores see it: always handed in, never read.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -75,6 +76,15 @@ impl Shortfalls {
     pub fn of(&self, stamp: UnixMs, is_own: bool) -> Millis {
         let covers = |it: &&Shortfall| (it.from..=it.until).contains(&stamp) && !(is_own && it.is_foreign);
         self.0.iter().filter(covers).map(|it| it.by).sum::<Millis>().min(Doubt::TOLERANCE)
+    }
+
+    /// The same for all stamps, as the first, the last and how early, if this node has made those after `own_after`.
+    pub fn spans(&self, own_after: UnixMs) -> Vec<(UnixMs, UnixMs, Millis)> {
+        let starts = self.0.iter().flat_map(|it| [it.from, it.until + 1]).chain([own_after + 1]);
+        let starts = BTreeSet::from_iter(starts);
+        let spans = starts.iter().zip(starts.iter().skip(1));
+        let spans = spans.map(|(&from, next)| (from, next - 1, self.of(from, from > own_after)));
+        spans.filter(|&(.., by)| by > 0).collect()
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod aging;
 pub mod contents;
+pub mod early_stamps;
 mod header;
 mod header_rows;
 pub mod index_errors;

@@ -49,7 +49,7 @@ use self::screening::Screening;
 pub use self::spaces::Heirloom;
 use self::spaces::{Recorder, Slice, Spaces, read_slice};
 pub use self::standing::{AgeClock, CannotLead};
-use self::standing::{Standing, saved_beginnings, saved_shard_row};
+use self::standing::{Standing, saved_beginnings, saved_early_stamps, saved_shard_row};
 pub(crate) use self::standing::{saved_revision, saved_settings};
 use self::unreadable::Unreadable;
 use self::waiters::Waiters;
@@ -117,7 +117,13 @@ impl Shard {
             range,
             version,
             settings: saved_settings(view, range.first)?,
-            standing: Standing::new(beginnings, age_clock, age, now.mono),
+            standing: Standing::new(
+                beginnings,
+                saved_early_stamps(view, range.first)?,
+                age_clock,
+                age,
+                now.mono,
+            ),
             spaces: Spaces::new(rest, config.cache_bytes),
             leases: Leases::default(),
             waiters: Waiters::default(),

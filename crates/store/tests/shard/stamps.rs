@@ -4,6 +4,7 @@ use tidewell_model::backlog::PendingKind;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::storage::Table;
 use tidewell_model::time::{Moment, Shortfall};
+use tidewell_model::version::SEVENTH;
 use tidewell_model::{Doubt, Millis, Proven};
 
 use crate::old_doubts::retry_the_undecided_send;
@@ -181,7 +182,7 @@ fn fall(world: &World, by: Millis) -> Shortfall {
 
 #[test]
 fn a_late_cancel_loses_beside_a_fallen_clock_that_cannot_have_stamped_its_timer() {
-    for (is_foreign, has_new_leader, counts) in
+    for (is_foreign, has_new_leader, is_open) in
         [(true, false, false), (true, true, true), (false, false, true)]
     {
         in_every_mode(|world| {
@@ -196,10 +197,54 @@ fn a_late_cancel_loses_beside_a_fallen_clock_that_cannot_have_stamped_its_timer(
             world.pass(2_000);
             world.emit("a", vec![cancel()]);
             world.pass(2_000);
-            let counts = counts || world.mode == Mode::Reopened;
-            assert_eq!(sent(world).is_empty(), counts, "{is_foreign}, {has_new_leader}");
+            match is_open || world.mode == Mode::Reopened {
+                true => retry_the_undecided_send(world),
+                false => assert_eq!(sent(world), ["1"]),
+            }
         });
     }
+}
+
+/// Its stamp may be 400 ms early. The node that has learnt that ends, and the shard splits.
+#[test]
+fn a_cancel_is_open_only_as_far_as_its_timers_stamp_may_be_early_whoever_judges_it() {
+    for (gap, sends, failures) in [(2_000, 0, 0), (2_010, 0, 1), (2_390, 0, 1), (2_410, 1, 0)] {
+        for splits in [false, true] {
+            in_every_mode(|world| {
+                world.drive(|shard, context| shard.raise_version(context, SEVENTH));
+                world.install("a");
+                world.emit("a", vec![send_later("1", 2_000, Some("k"))]);
+                let accepted_at = world.now.mono;
+                world.now.shortfalls =
+                    world.now.shortfalls.and(Shortfall { is_foreign: false, ..fall(world, 400) });
+                world.pass(100);
+                world.now.shortfalls = Default::default();
+                if splits {
+                    let at = name("a").space_hash();
+                    world.drive(|shard, context| shard.save_age(context, at));
+                    world.route.range.first = at;
+                }
+                restart(world);
+                world.pass(accepted_at + gap - world.now.mono);
+                world.emit("a", vec![cancel()]);
+                world.pass(2_000);
+                assert_eq!((sent(world).len(), world.failures("a").len()), (sends, failures), "{gap}");
+            });
+        }
+    }
+}
+
+#[test]
+fn a_late_cancel_loses_while_its_leader_stamps_by_the_same_slow_clock() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    world.pass(100);
+    world.now.lag = 300;
+    world.emit("a", vec![send_later("1", 2_000, Some("k"))]);
+    world.pass(2_010);
+    world.emit("a", vec![cancel()]);
+    world.pass(2_000);
+    assert_eq!((sent(world), world.failures("a")), (vec!["1".into()], vec![]));
 }
 
 /// The timer's event is stamped by a clock that is `behind`, and the cancel by a right one, after `gap` of real time.

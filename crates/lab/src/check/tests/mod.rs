@@ -464,7 +464,7 @@ fn a_cancellation_that_seems_in_time_must_not_count_if_it_was_truly_over_a_secon
 
 /// The send is from 0 and due at 900.
 #[test]
-fn no_cancellation_may_be_left_to_an_operator() {
+fn a_cancellation_is_left_to_an_operator_only_if_a_wrong_clock_may_have_made_it_late() {
     let violations = |steps: &[Step], cancelled_at, error_ms| {
         let mut story = Story::sound();
         story.set("second post", post(script(20, steps.to_vec(), End::Return), 8, Outcome::Pending));
@@ -499,9 +499,12 @@ fn no_cancellation_may_be_left_to_an_operator() {
         (&[], 100, 2_000),
         (&cancel, 900, 1_000),
         (&cancel, 10_901, 2_000),
+        (&cancel, 901, 0),
+        (&cancel, 1_901, -300),
     ] {
         assert!(violations(steps, at, error_ms).contains(&Violation::NeedlessFailure));
     }
+    assert!(!violations(&cancel, 1_100, -300).contains(&Violation::NeedlessFailure));
 }
 
 /// The send is due at 900, and a clock that was right accepted its cancellation at 100.

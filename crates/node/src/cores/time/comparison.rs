@@ -17,6 +17,7 @@ use super::neighbours::{Neighbours, SILENT_AFTER, Store};
 use super::note::Note;
 use super::offsets::Offsets;
 use super::rivals::Rivals;
+use super::steps::Baseline;
 use super::verdict::{Reading, Verdict, agree, backs};
 
 /// How often a driver calls [`Comparison::advance`].
@@ -227,16 +228,20 @@ impl Comparison {
         else {
             return;
         };
-        if let Some(&sighting @ Sighting { clock, .. }) = sightings.iter().find(|it| it.store == from)
-            && let Some(last) = store.clock.replace(sighting)
-        {
-            if !last.clock.may_agree_with(clock) {
+        if let Some(&Sighting { clock, after, .. }) = sightings.iter().find(|it| it.store == from) {
+            let (time, steps) = (self.verdict.likeliest, &mut self.verdict.steps);
+            let ours = answer.asked.ms.saturating_add_signed(time);
+            let new = Baseline {
+                clock,
+                after,
+                given: answer.given,
+                trail: answer.agreed.map_or(0, |it| ours.saturating_sub(it)),
+            };
+            store.baseline = Some(store.baseline.map_or(new, |last| steps.on_reading(last, new, time, mono)));
+            if store.clock.replace(clock).is_some_and(|last| !last.may_agree_with(clock)) {
                 return self.start_over(mono, clock.nearest_to(own));
             }
-            self.verdict.steps.on_readings((last, sighting), store.trail, self.verdict.likeliest, mono);
         }
-        let ours = answer.asked.ms.saturating_add_signed(self.verdict.likeliest);
-        store.trail = answer.agreed.map_or(0, |theirs| ours.saturating_sub(theirs));
         for sighting in sightings.into_iter().filter(|it| it.after >= self.since) {
             if let Some(store) = self.neighbours.stores.get(&sighting.store)
                 && self.sightings.add(&store.machine, sighting)
@@ -294,7 +299,9 @@ impl Comparison {
             self.judge(reading);
             self.verdict.steps = self.verdict.steps_at(now);
             let (clocks, wrong) = (self.with_own(reading), (self.machines() - 1) / 2);
-            self.verdict.steps.check(&clocks, wrong);
+            if self.verdict.is_known() {
+                self.verdict.steps.check(&clocks, wrong);
+            }
             self.note_outvoted_clocks(reading);
             if now >= self.asks_at || self.may_be_running_ahead() && now >= self.asked_at + TICK {
                 self.ask(Moment { line: reading.line, ms: now });

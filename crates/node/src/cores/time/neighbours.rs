@@ -10,6 +10,8 @@ use tidewell_model::time::{Bounds, Moment};
 use tidewell_model::{Millis, NodeId, Text};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::steps::Baseline;
+
 /// Up to this many stores are all asked.
 const FEW: usize = 8;
 const PLACES: u64 = 4;
@@ -22,9 +24,8 @@ const EXCHANGES_KEPT: usize = 32;
 pub(super) struct Store {
     pub machine: Text,
     /// What its clock showed last. It serves only to notice a jump.
-    pub clock: Option<Sighting>,
-    /// How far the time that its node went by was surely behind this one's then.
-    pub trail: Millis,
+    pub clock: Option<Bounds>,
+    pub baseline: Option<Baseline>,
     pub asked_at: Option<Millis>,
     unanswered_since: Option<Millis>,
     /// It has had a link with this node for reasons of its own.
@@ -42,7 +43,7 @@ impl Store {
         Self {
             machine,
             clock,
-            trail: 0,
+            baseline: None,
             asked_at,
             unanswered_since,
             has_called,

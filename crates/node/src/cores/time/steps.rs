@@ -1,13 +1,17 @@
 //! Signs that earlier stamps were too early, by so little that their witnesses let them pass: the node's own time steps
 //! forward, or another machine's clock falls back. Either follows a short suspend that a clock has missed.
-//! Each casts doubt only on the stamps since the last readings that ruled it out.
+//! Each casts doubt only on the stamps since the last readings that ruled it out, and only as far as a witness lets pass.
 //! As far as a step only makes up a lag that this node's stamps have recorded, it casts doubt only on other nodes' stamps.
 
 use tidewell_model::cluster::Sighting;
-use tidewell_model::time::{Origin, Shortfall, Shortfalls};
+use tidewell_model::time::{Bounds, Moment, Origin, Shortfall, Shortfalls};
 use tidewell_model::{Doubt, Millis, UnixMs};
 
+use super::SILENCE;
+
 const JITTER: Origin = Doubt::JITTER as Origin;
+/// Later than any origin.
+const NONE_YET: Origin = Origin::MAX / 2;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Steps {
@@ -27,6 +31,17 @@ pub(super) struct Steps {
     unchecked_from: UnixMs,
 }
 
+/// The last reading of another machine's clock that left no fall open.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Baseline {
+    pub clock: Bounds,
+    pub after: Millis,
+    /// By its own monotonic clock.
+    pub given: Moment,
+    /// How far the time that its node went by was surely behind this one's then.
+    pub trail: Millis,
+}
+
 /// A larger error does not pass a witness.
 fn small(error: i64) -> Option<Millis> {
     Millis::try_from(error).ok().filter(|it| (Doubt::JITTER + 1..=Doubt::TOLERANCE).contains(it))
@@ -36,8 +51,8 @@ impl Steps {
     pub fn new(origin: Origin) -> Self {
         Self {
             shortfalls: Shortfalls::default(),
-            lowest: origin,
-            lowest_of_others: origin,
+            lowest: NONE_YET,
+            lowest_of_others: NONE_YET,
             has_seen_agreement: false,
             origin,
             moved_at: 0,
@@ -86,23 +101,29 @@ impl Steps {
         }
     }
 
-    /// Two in a row of another machine's clock. At the first, its node's time was behind by `trail` already.
-    pub fn on_readings(
-        &mut self,
-        (last, new): (Sighting, Sighting),
-        trail: Millis,
-        time: Origin,
-        mono: Millis,
-    ) {
+    /// Compares a reading of another machine's clock with an earlier one. Returns what the next is to be compared with.
+    pub fn on_reading(&mut self, last: Baseline, new: Baseline, time: Origin, mono: Millis) -> Baseline {
         // One that was ahead has only been set right.
-        let Some(fall) = small(last.clock.earliest.min(time) - new.clock.latest) else { return };
+        let before = last.clock.earliest.min(time);
+        let (least, mut most) = (before - new.clock.latest, before - new.clock.earliest);
+        // A node sees its wall clock jump, and goes on by its monotonic one.
+        if let Some(counted) = new.given.since(last.given) {
+            most = most.min((mono - last.after) as Origin - counted as Origin);
+        }
+        if most <= JITTER || least > Doubt::TOLERANCE as Origin {
+            return new;
+        }
+        // A question that has waited through a suspend gets an answer that fits the clock before it, and after.
+        let Some(fall) = small(most).filter(|_| least > JITTER) else { return last };
         let slowest = new.clock.earliest.min(self.origin).max(time - Doubt::TOLERANCE as Origin);
         self.shortfalls = self.shortfalls.and(Shortfall {
             from: last.after.saturating_add_signed(slowest),
-            until: mono.saturating_add_signed(self.lowest),
-            by: fall + small(trail as i64).unwrap_or(0),
+            // Its node goes by it until its own next question is answered.
+            until: (mono + SILENCE).saturating_add_signed(time),
+            by: fall + small(last.trail as i64).unwrap_or(0),
             is_foreign: true,
         });
+        new
     }
 }
 
@@ -124,18 +145,35 @@ mod tests {
         assert_eq!([10_429, 10_430].map(|stamp| after.shortfalls.of(stamp, false)), [0, 370]);
     }
 
-    #[test]
-    #[should_panic(expected = "known issue: the fall is not seen")]
-    fn known_issue_a_reading_that_waits_through_a_suspend_hides_the_fall() {
-        let reading = |after, earliest, latest| Sighting {
-            store: tidewell_model::NodeId(1),
-            after,
-            clock: tidewell_model::time::Bounds { earliest, latest },
+    /// What is allowed for stamps from before and after a reading of 10,000, which these follow. Each has how far the
+    /// machine's monotonic clock has stood still.
+    fn allowed_after(readings: &[(Origin, Origin, Millis)]) -> [Millis; 2] {
+        let reading = |(&(earliest, latest, stood), second): (&(Origin, Origin, Millis), Millis)| Baseline {
+            clock: Bounds { earliest, latest },
+            after: 5_000 * second,
+            given: Moment { line: 1, ms: 5_000 * second - stood },
+            trail: 0,
         };
-        let readings =
-            [reading(0, 10_000, 10_000), reading(600, 9_200, 10_000), reading(1_400, 9_200, 9_200)];
         let mut steps = Steps::new(10_000);
-        readings.windows(2).for_each(|pair| steps.on_readings((pair[0], pair[1]), 0, 10_000, 1_400));
-        assert_eq!(steps.shortfalls.of(10_550, false), 800, "known issue: the fall is not seen");
+        let readings = [(10_000, 10_000, 0)].iter().chain(readings).zip(1..).map(reading);
+        readings.reduce(|last, new| steps.on_reading(last, new, 10_000, new.after));
+        [13_000, 15_000].map(|stamp| steps.shortfalls.of(stamp, false))
+    }
+
+    #[test]
+    fn readings_that_wait_through_a_suspend_hide_none_of_the_fall() {
+        for wide in [&[][..], &[(9_200, 10_000, 800)], &[(9_200, 9_990, 800), (9_200, 9_400, 800)]] {
+            assert_eq!(allowed_after(&[wide, &[(9_200, 9_200, 800); 2]].concat()), [0, 800], "{wide:?}");
+        }
+    }
+
+    #[test]
+    fn a_fall_that_no_witness_lets_pass_puts_no_stamp_in_doubt_however_its_readings_wait() {
+        assert_eq!(allowed_after(&[9_500, 8_500, 7_700].map(|latest| (7_700, latest, 2_300))), [0, 0]);
+    }
+
+    #[test]
+    fn a_wall_clock_that_falls_by_itself_puts_no_stamp_in_doubt() {
+        assert_eq!(allowed_after(&[(9_200, 9_200, 0); 2]), [0, 0]);
     }
 }

@@ -101,7 +101,15 @@ impl Verdict {
         lag.ok().filter(|&lag| lag > Doubt::JITTER).unwrap_or(0)
     }
 
+    pub(super) fn is_known(self) -> bool {
+        self.is_backed && self.proven != Proven::Neither
+    }
+
+    /// An unknown time stamps nothing, however it moves.
     pub(super) fn steps_at(self, mono: Millis) -> Steps {
+        if !self.is_known() {
+            return self.steps;
+        }
         self.steps.at(self.for_stamping(), self.lag(), self.is_sure(), mono)
     }
 
@@ -144,7 +152,7 @@ impl Reading {
         Now {
             mono,
             wall: time(origin),
-            is_unknown: !verdict.is_backed || proven == Proven::Neither,
+            is_unknown: !verdict.is_known(),
             doubt: Doubt { is_unanimous: is_unanimous && doubt != Doubt::NONE, ..doubt },
             moment,
             unchecked_from: verdict.is_large.then_some(verdict.unchecked_from),

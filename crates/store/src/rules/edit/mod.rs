@@ -38,6 +38,7 @@ pub struct Setting<'a> {
     pub leadership: Leadership,
     /// No former leader has made a later stamp that was too early.
     pub led_since: tidewell_model::UnixMs,
+    pub early_stamps: &'a crate::format::early_stamps::EarlyStamps,
     pub era: Era,
     /// When the cluster was restored from a backup, or 0.
     pub restored_at: tidewell_model::UnixMs,

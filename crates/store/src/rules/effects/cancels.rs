@@ -1,11 +1,9 @@
 //! A cancel counts if its event precedes the timer's marker, and its stamp is not after the timer's date.
 //!
-//! If any clock has suggested that the timer's stamp was too early, the timer waits for that much longer, and can be cancelled
-//! meanwhile. So a timely cancel wins beside a slow clock, and a late one loses while all clocks agree.
-//!
-//! A stamp may stand for a span: if only two clocks have witnessed it where two may be wrong, if most clocks had gone back
-//! and may have returned, or if a release up to 0.5.0 made it while clocks disagreed. A cancel that this leaves open is
-//! never guessed. Its timer is listed as a failure when it falls due.
+//! A stamp may stand for a span: if a clock has suggested that it was too early, if only two clocks have witnessed it where
+//! two may be wrong, if most clocks had gone back and may have returned, or if a release up to 0.5.0 made it while clocks
+//! disagreed. The timer waits until no cancel can be in time. One that the span leaves open is never guessed: its timer is
+//! listed as a failure when it falls due.
 
 use tidewell_model::event::Event;
 use tidewell_model::{Doubt, Millis, Now, Proven, Text, UnixMs};
@@ -38,6 +36,16 @@ impl Stamp {
         regained.map_or(self, |it| Self { at: self.at + it, doubt: Doubt { later: 0, ..self.doubt }, ..self })
     }
 
+    /// How far a clock that may have been the right one was ahead of it.
+    fn lag(self) -> Millis {
+        if self.doubt.is_wide() { 0 } else { self.doubt.later }
+    }
+
+    /// For a cancel that is open, so that it stays so whoever judges it again.
+    fn at_any_time(self) -> Self {
+        Self { doubt: Doubt { earlier: Millis::MAX, later: Millis::MAX, ..Doubt::NONE }, ..self }
+    }
+
     /// The earliest and the latest time that it can have had.
     fn bounds(self) -> (UnixMs, UnixMs) {
         let Self { at, doubt, .. } = self;
@@ -58,10 +66,14 @@ impl Stamp {
 }
 
 impl Edit<'_, part::Timers> {
-    /// By how much a delay that began at that stamp may seem longer than it was.
-    fn gain_since(&self, start: Stamp) -> Millis {
-        let lag = if start.doubt.is_wide() { 0 } else { start.doubt.later };
-        lag + self.setting.now.shortfalls.of(start.at, start.at > self.setting.led_since)
+    /// By how much a delay may seem longer than it was, if it began at that stamp and ends at one with that lag.
+    fn gain_since(&self, start: Stamp, lag_at_the_end: Millis) -> Millis {
+        let (shortfalls, is_own) = (self.setting.now.shortfalls, start.at > self.setting.led_since);
+        // Then both stamps are by the same slow clock.
+        let has_run_evenly =
+            is_own && shortfalls.of(start.at, false) == 0 && lag_at_the_end + Doubt::JITTER >= start.lag();
+        let learnt = shortfalls.of(start.at, is_own).max(self.setting.early_stamps.of(start.at));
+        (learnt + if has_run_evenly { 0 } else { start.lag() }).min(Doubt::TOLERANCE)
     }
 
     /// For a timer whose date has come: until when a cancel may still be in time, if that is after `now`.
@@ -76,7 +88,7 @@ impl Edit<'_, part::Timers> {
         let named = absent_if_malformed(self.get(&TIMER_KEYS, &name))?.filter(|it| it.timer_key == timer_key);
         let Some(Deadline { start, delay, .. }) = named.and_then(|it| it.deadline) else { return Ok(None) };
         let due = start.at.saturating_add(delay);
-        let end = due.saturating_add(self.gain_since(start));
+        let end = due.saturating_add(self.gain_since(start, 0));
         Ok((due..end).contains(&now).then_some(end))
     }
 
@@ -95,12 +107,16 @@ impl Edit<'_, part::Timers> {
         let date = Stamp { at: timer_key.0, doubt: Doubt::NONE, moment: None, follows_setback: false };
         let deadline = deadline.unwrap_or(Deadline { event: 0, start: date, delay: 0, cancel: None });
         let cancel = self.stamp_of(cause);
-        let delay = deadline.delay.saturating_add(self.gain_since(deadline.start));
-        let is_in_time = cancel.is_within(delay, deadline.start.seen_from(cancel.at, self.setting.now));
+        let start = deadline.start.seen_from(cancel.at, self.setting.now);
+        let longest = deadline.delay.saturating_add(self.gain_since(deadline.start, cancel.lag()));
+        let is_in_time = cancel
+            .is_within(deadline.delay, start)
+            .filter(|&it| cancel.is_within(longest, start) == Some(it));
         if deadline.event == cause.seq || is_in_time == Some(true) {
             return self.delete_timer(timer_key);
         }
-        let deadline = Some(Deadline { cancel: is_in_time.is_none().then_some(cancel), ..deadline });
+        let deadline =
+            Some(Deadline { cancel: is_in_time.is_none().then_some(cancel.at_any_time()), ..deadline });
         self.put(&TIMER_KEYS, &(name.0, timer_name(None, timer_key.1)), &NamedTimer { timer_key, deadline });
         Ok(())
     }

@@ -127,6 +127,7 @@ impl Shard {
         self.end_lapsed_waits(context);
         self.check_holders(context);
         self.nudge_quiet_spaces(context);
+        self.log_early_stamps(context);
         self.tend_held_timers(context);
         self.start_http(context);
         self.make_deferred_events(context);

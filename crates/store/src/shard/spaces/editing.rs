@@ -103,17 +103,16 @@ impl Shard {
         rule: &mut dyn FnMut(&mut Edit<'_>) -> Result<()>,
     ) -> Result<bool> {
         let (now, beginnings, ration) = (context.now, self.standing.beginnings(), context.ration());
-        let age = self.age(now);
+        let (age, led_since) = (self.age(now), self.led_since(now));
         let is_watched = self.channels.turn_to(space, &mut self.spaces.residents[place].watchers);
         let (may_have_own_rows, trims) = self.drain.for_an_edit_of(space);
-        let (opened_wall, opened_mono) = self.opened_at;
         let setting = Setting {
             now,
             age,
             version: self.version,
             leadership: self.leadership,
-            // Either clock may be wrong.
-            led_since: opened_wall.max(now.wall.saturating_sub(now.mono.saturating_sub(opened_mono))),
+            led_since,
+            early_stamps: self.standing.early_stamps(),
             era: Era::of(context.route.generation),
             restored_at: beginnings.restored_at,
             given_up_at: beginnings.given_up_at,

@@ -91,6 +91,7 @@ impl Shard {
         [self.range.first, split_at].into_iter().for_each(|first| self.save_age_for(context, first));
         self.save_beginnings(context, split_at);
         self.save_settings(context, split_at);
+        self.save_early_stamps(context, split_at);
     }
 
     pub(in crate::shard) fn save_age_for(&mut self, context: &mut Context<'_>, first: SpaceHash) {

@@ -162,6 +162,14 @@ impl Fleet {
         missed_by.iter().for_each(|&node| self.machines[node].error -= span);
     }
 
+    /// It stands still for that long, and its clocks too. The others go on.
+    pub fn sleep_unawares(&mut self, node: usize, span: Millis) {
+        self.machines[node].paused_until = self.time + span + 1;
+        self.pass(span);
+        self.machines[node].mono -= span;
+        self.machines[node].error -= span as i64;
+    }
+
     pub fn reading(&self, node: usize) -> Reading {
         let Machine { starts, mono, error, .. } = self.machines[node];
         Reading { line: starts << 16, mono, own: (self.time - mono) as i64 + error }

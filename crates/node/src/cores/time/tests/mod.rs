@@ -563,8 +563,8 @@ fn a_stamp_by_the_slower_of_two_clocks_says_how_early_it_may_be() {
 }
 
 /// One clock is slow. While the third machine is down, the others stamp by it. Returns what they then allow for a stamp
-/// from just before.
-fn shortfalls_after_a_slow_spell(restarted: Range<usize>) -> Vec<u64> {
+/// from just before, and for one of their own from that spell.
+fn shortfalls_after_a_slow_spell(restarted: Range<usize>) -> Vec<[u64; 2]> {
     let mut fleet = Fleet::new(3, 0);
     fleet.machines[0].error = -300;
     fleet.start(0..3);
@@ -577,21 +577,22 @@ fn shortfalls_after_a_slow_spell(restarted: Range<usize>) -> Vec<u64> {
     fleet.start(restarted);
     fleet.pass(10_000);
     assert!(fleet.nows().all(|now| now.wall + 200 < fleet.time && now.wall + now.lag == fleet.time));
+    let slow = fleet.now(1).unwrap().wall;
     fleet.start(2..3);
     fleet.pass(5_000);
     assert!(fleet.nows().all(|now| now.wall.abs_diff(fleet.time) <= STEP));
-    fleet.nows().take(2).map(|now| now.shortfalls.of(stamp, false)).collect()
+    fleet.nows().take(2).map(|now| [now.shortfalls.of(stamp, false), now.shortfalls.of(slow, true)]).collect()
 }
 
-/// Else a late cancel would count, for every timer that was set before.
+/// Else the stamps of that spell would be allowed twice their lag.
 #[test]
-fn a_step_that_only_makes_up_a_recorded_lag_puts_no_earlier_stamp_in_doubt() {
-    assert_eq!(shortfalls_after_a_slow_spell(0..0), [0, 0]);
+fn a_step_that_only_makes_up_a_recorded_lag_puts_no_stamp_in_further_doubt() {
+    assert_eq!(shortfalls_after_a_slow_spell(0..0), [[0, 0]; 2]);
 }
 
 #[test]
 fn a_node_that_started_beside_a_slow_clock_allows_for_stamps_without_a_lag() {
-    assert!(shortfalls_after_a_slow_spell(1..2)[1] > 200);
+    assert!(shortfalls_after_a_slow_spell(1..2)[1][0] > 200);
 }
 
 #[test]
@@ -651,17 +652,54 @@ fn stamps_stay_in_doubt_for_as_long_as_most_clocks_were_a_little_slow() {
     }
 }
 
+/// The sleeper asks its own next question up to a second after it wakes, and so after others have read its clock.
 #[test]
-#[should_panic(expected = "known issue: a right stamp is in doubt")]
-fn known_issue_a_clock_that_falls_back_lets_late_cancels_of_timers_from_just_before_count() {
+fn all_allow_for_every_early_stamp_of_a_sleeper_however_their_questions_fall() {
+    for (phase, span) in
+        (0..1_000).step_by(100).flat_map(|it| (100..=900).step_by(100).map(move |span| (it, span)))
+    {
+        let mut fleet = Fleet::new(3, 0);
+        fleet.start(0..1);
+        fleet.pass(phase);
+        fleet.start(1..3);
+        fleet.pass(10_000 + span * 3 % 1_000);
+        fleet.sleep_unawares(0, span);
+        let mut stamps = Vec::new();
+        for _ in 0..40 {
+            stamps.extend(fleet.now(0).unwrap().stamp().map(|it| (it, fleet.time.saturating_sub(it))));
+            fleet.pass(STEP);
+        }
+        assert_eq!(stamps[0].1, span);
+        fleet.pass(3_000);
+        for (stamp, early) in stamps {
+            let allowed = Vec::from_iter(fleet.nows().map(|now| now.shortfalls.of(stamp, false)));
+            assert!(
+                allowed.iter().all(|it| it + Doubt::JITTER >= early),
+                "{phase}, {span}: {early}, {allowed:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_time_that_moves_while_it_is_unknown_puts_no_stamp_in_doubt() {
+    let mut fleet = Fleet::new(3, 0);
+    fleet.machines[0].error = -700;
+    fleet.start(0..3);
+    fleet.pass(10_000);
+    assert!(fleet.nows().all(|now| now.shortfalls == Shortfalls::default()));
+}
+
+/// No other machine reads its clock after the suspend.
+#[test]
+#[should_panic(expected = "known issue: nobody allows for the early stamp")]
+fn known_issue_a_leader_that_dies_just_after_a_missed_suspend_leaves_an_early_stamp() {
     let mut fleet = Fleet::running(3, 0);
-    let stamp = fleet.now(0).unwrap().stamp().unwrap();
-    miss_a_suspend(&mut fleet, 300);
-    fleet.pass(3_000);
-    assert!(
-        fleet.nows().all(|now| now.shortfalls.of(stamp, true) == 0),
-        "known issue: a right stamp is in doubt"
-    );
+    let stamp = miss_a_suspend(&mut fleet, 300);
+    fleet.kill(0..1);
+    fleet.pass(5_000);
+    let is_allowed_for = fleet.nows().all(|now| now.shortfalls.of(stamp, false) >= 300);
+    assert!(is_allowed_for, "known issue: nobody allows for the early stamp");
 }
 
 #[test]
