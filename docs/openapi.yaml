@@ -1332,7 +1332,7 @@ paths:
                       required: [release, createdAt, percent, spaces, patched, failures, programs]
                       properties:
                         release: { $ref: "#/components/schemas/Count" }
-                        createdAt: { type: integer, format: int64, description: Milliseconds since 1970 }
+                        createdAt: { type: integer, format: int64, description: "Milliseconds since 1970, or 0 if lost" }
                         percent: { type: number, description: The part of the spaces for which it is in force }
                         spaces: { $ref: "#/components/schemas/Count" }
                         patched: { type: integer, format: int64, description: Further spaces that have replaced or removed one of its programs }

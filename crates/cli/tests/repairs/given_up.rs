@@ -262,6 +262,13 @@ async fn give_the_library_up(has_spare: bool) -> Result<()> {
         "{first}"
     );
     ensure!(client.get(&space, "note").await? == "kept");
+    let listed: Value = client.call(&Request::get("/v1/releases?prefix=t-")).await?;
+    ensure!(listed["releases"][0]["percent"] == 100, "{listed}");
+    if has_spare {
+        let backup = cluster.dir.join("backup").display().to_string();
+        command(&cluster, &format!("backup --to {backup}"))?;
+        command(&cluster, &format!("restore --from {backup} --space {space}"))?;
+    }
 
     ensure!(client.call::<Value>(&release).await?["release"] == 2);
     for space in [&space, &neighbour] {

@@ -248,6 +248,13 @@ pub struct Summary {
     pub programs: Vec<(Name, CodeHash)>,
 }
 
+impl Summary {
+    pub fn of(release: &Release, created_at: UnixMs) -> Self {
+        let programs = release.programs.iter().map(|(name, it)| (name.clone(), it.program.code));
+        Self { number: release.number, created_at, programs: programs.collect() }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Work {

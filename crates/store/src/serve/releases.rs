@@ -86,10 +86,7 @@ impl Snapshot<'_> {
     fn history(&self, prefix: &Text, most: u64) -> Result<Vec<Summary>> {
         let mut all = Vec::new();
         self.rows.scan(&KEPT, &Span::under(&(prefix.clone(), 0u8)).reversed(true), |_, row| {
-            all.extend(decode(row).map(|Kept { release, created_at }| {
-                let programs = release.programs.iter().map(|(name, it)| (name.clone(), it.program.code));
-                Summary { number: release.number, created_at, programs: programs.collect() }
-            }));
+            all.extend(decode(row).map(|Kept { release, created_at }| Summary::of(&release, created_at)));
             Ok((all.len() as u64) < most)
         })?;
         Ok(all)

@@ -63,11 +63,11 @@ struct Remarks {
     is_gone: Vec<bool>,
 }
 
-/// `library` opens the same backup's releases.
+/// `library` opens one of the same backup's spaces with releases' code.
 pub fn restore(
     place: &InSpace,
     source: &mut Source,
-    library: impl FnOnce() -> Result<Source>,
+    library: impl Fn(Name) -> Result<Source>,
     accepts_lost_secrets: bool,
 ) -> Result<()> {
     let outline = check(source, library, &place.space).context(NOTHING)?;
@@ -126,7 +126,7 @@ pub fn restore(
 }
 
 /// Reads all of the space.
-fn check(source: &mut Source, library: impl FnOnce() -> Result<Source>, space: &Name) -> Result<Outline> {
+fn check(source: &mut Source, library: impl Fn(Name) -> Result<Source>, space: &Name) -> Result<Outline> {
     let (mut setup, mut documents, mut pending_hooks) = (Vec::new(), 0, BTreeSet::new());
     let mut format = 0;
     source.read("Checking", |pieces| {
@@ -137,8 +137,9 @@ fn check(source: &mut Source, library: impl FnOnce() -> Result<Source>, space: &
         Ok(())
     })?;
     // The cluster may have forgotten the space's release since, or never have had it.
-    if let Some(is_wanted) = Contents::shared_code(&setup) {
-        library()?.read("Reading its release", |pieces| {
+    for name in [Name::library(), Name::spare_library()] {
+        let Some(is_wanted) = Contents::shared_code(&setup) else { break };
+        library(name)?.read("Reading its release", |pieces| {
             setup.extend(
                 pieces.iter().flat_map(|piece| &piece.rows).filter(|row| is_wanted(row)).map(detached),
             );

@@ -53,7 +53,7 @@ impl Restore {
         if let Some(space) = self.space {
             let place = InSpace { space, connection: self.connection };
             let at = source.taken_at.parse().ok();
-            let library = || Source::open(&self.from, at, Some(Name::library()));
+            let library = |name| Source::open(&self.from, at, Some(name));
             return one_space::restore(&place, &mut source, library, self.accept_lost_secrets);
         }
         let taken_at = source.taken_at.clone();

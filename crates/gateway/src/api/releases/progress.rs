@@ -62,11 +62,17 @@ pub async fn list(gateway: &Gateway, claims: &Claims, query: &str) -> Answer {
     let prefix = prefix_in(query)?;
     // A shard that has yet to hear of the last change would count nothing as moving.
     let rollout = settings::change_all(gateway, |_| Ok(())).await?.get::<Rollout>(&prefix);
-    let ReleaseAnswer::History(history) =
+    let ReleaseAnswer::History(mut history) =
         ask_library(gateway, ReleaseRequest::History(prefix.clone())).await?
     else {
         return Err(wrong_response());
     };
+    // A library that was given up has forgotten even those in force.
+    for release in rollout.iter().flat_map(Rollout::releases) {
+        if let Err(place) = history.binary_search_by(|it| release.number.cmp(&it.number)) {
+            history.insert(place, Summary::of(release, 0));
+        }
+    }
     let tally = if rollout.is_some() { tally(gateway, &prefix).await? } else { Tally::default() };
     let (rollout, newest) = (rollout.unwrap_or_default(), history.first().map_or(0, |it| it.number));
     let show = |Summary { number, created_at, programs }: &Summary| {
