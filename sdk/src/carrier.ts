@@ -11,6 +11,7 @@ import { headersOf, newAborter } from "./platform.js";
 import { openSocket, type WebSocketClass } from "./socket.js";
 import { now, type Stop, within } from "./timing.js";
 import type { Caller } from "./tokens.js";
+import { Turns } from "./turns.js";
 import { Uploads } from "./uploads.js";
 
 export interface Request {
@@ -69,6 +70,8 @@ const RETRY_SHARING_MS = 30_000;
 export class Carrier {
   readonly #links = new Set<Link>();
   readonly #uploads = new Uploads();
+  /** Of requests that would share a link if they could. */
+  readonly #unshared = new Turns();
   #fetches = 0;
   /** The nodes to which a link has just failed. The next answer over HTTP tells whether they are only down. */
   readonly #unlinkable = new Set<string>();
@@ -88,7 +91,8 @@ export class Carrier {
     const isSmall = (key !== undefined || waitMs !== undefined) && (body ?? "").length <= LONGEST_SHARED_BODY;
     const needsHttp = attempt.needsDate || attempt.caller.firstClaimsBeside(attempt.token) !== undefined;
     const link = isSmall && !needsHttp && this.#linkFor(attempt);
-    if (!link) return this.#fetch(method, target, request, attempt, stop);
+    const fetch = () => this.#fetch(method, target, request, attempt, stop);
+    if (!link) return isSmall ? this.#unshared.inTurn(stop, fetch) : fetch();
     const more = (key ? `,"key":${JSON.stringify(key)}` : "") + (body ? `,"body":${body}` : "");
     const tenant = attempt.tenant === undefined ? "" : `,"tenant":${attempt.tenant}`;
     const trace = request.traceparent ? `,"traceparent":${JSON.stringify(request.traceparent)}` : "";
@@ -115,7 +119,9 @@ export class Carrier {
     try {
       const link = new Link(url, token, openSocket(this.Socket, url), (wasInVain) => {
         this.#links.delete(link);
-        if (wasInVain) this.#unlinkable.add(url);
+        // Behind a balancer, one node may be down.
+        const works = [...this.#links].some((it) => it.url === url && it.isAdmitted);
+        if (wasInVain && !works) this.#unlinkable.add(url);
       });
       this.#links.add(link);
       return link;

@@ -11,7 +11,6 @@ import type { Untyped } from "./context.js";
 import { RequestError, UnavailableError } from "./errors.js";
 import type { Nodes } from "./nodes.js";
 import { hasFewConnections, newKey } from "./platform.js";
-import { Reads } from "./reads.js";
 import { Rebuffs } from "./rebuffs.js";
 import { Recent } from "./recent.js";
 import { finalRefusals, refusal } from "./refusal.js";
@@ -20,6 +19,7 @@ import { type Lookout, SilenceError } from "./silence.js";
 import { statusOf, type Tenants } from "./tenants.js";
 import { after, backoffMs, LOST_MS, now, Stop, sleep, within } from "./timing.js";
 import { Caller, expiryOf, type Tokens, tenantOf } from "./tokens.js";
+import { Turns } from "./turns.js";
 import { type Place, placeForUpload } from "./uploads.js";
 
 export interface CallOptions {
@@ -64,7 +64,7 @@ const MOST_UNDER_WAY = 100_000;
 const MOST_OPEN_KEYS = 100_000;
 
 export class Transport {
-  readonly #reads = new Reads();
+  readonly #reads = new Turns();
   readonly #retries = new RetryBudget();
   /** The keys of calls that ended with their outcome unknown to the application, even if they were never sent. */
   readonly #openKeys = new Recent<Trail>(MOST_OPEN_KEYS);

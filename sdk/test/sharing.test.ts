@@ -118,6 +118,29 @@ test("where no WebSocket gets through, requests use HTTP", async () => {
   assertEachOnce(await times(40, () => sample.call("add", { by: 1 })));
 });
 
+test("writes that find no WebSocket take turns", async () => {
+  let [fetches, release] = [0, () => {}];
+  const released = new Promise<void>((resolve) => (release = resolve));
+  const { client } = await open({
+    url: cluster.nodes[0]?.url,
+    tenant: 0,
+    WebSocket: class {
+      constructor() {
+        throw new Error("forbidden");
+      }
+    } as never,
+    fetch(url, init) {
+      fetches++;
+      return released.then(() => fetch(url, init));
+    },
+  });
+  const all = times(300, (index) => client.put(`${index}`, 1));
+  await new Promise(setImmediate);
+  assert.equal(fetches, 256);
+  release();
+  await all;
+});
+
 test("a socket's token is renewed when it is refused, and a final refusal is no unknown outcome", async () => {
   const space = await cluster.space();
   const sign = (expiresInSeconds: number) =>

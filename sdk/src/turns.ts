@@ -1,11 +1,11 @@
-// Each read takes a connection of its own, so only so many begin at once.
+// Each request over HTTP takes a connection of its own, so only so many begin at once.
 import { after, type Stop } from "./timing.js";
 
 const AT_ONCE = 256;
-/** A read that takes longer gives up its place, so that slow ones do not stop the rest. */
+/** One that takes longer gives up its place, so that slow ones do not stop the rest. */
 const LONGEST_TURN_MS = 1000;
 
-export class Reads {
+export class Turns {
   readonly #waiting = new Set<() => void>();
   #free = AT_ONCE;
 
@@ -13,8 +13,8 @@ export class Reads {
     return this.#free === 0;
   }
 
-  /** Runs `read` in its turn, first come first served. */
-  inTurn<Result>(stop: Stop, read: () => Promise<Result>): Promise<Result> {
+  /** Runs `request` in its turn, first come first served. */
+  inTurn<Result>(stop: Stop, request: () => Promise<Result>): Promise<Result> {
     return new Promise((resolve, reject) => {
       const begin = () => {
         let hasPlace = true;
@@ -26,7 +26,7 @@ export class Reads {
           this.#admit();
         };
         const cancel = after(LONGEST_TURN_MS, leave);
-        read().then(resolve, reject).then(leave);
+        request().then(resolve, reject).then(leave);
       };
       stop.listener = (reason) => this.#waiting.delete(begin) && reject(reason);
       this.#waiting.add(begin);
