@@ -33,6 +33,7 @@ pub mod shields;
 pub mod slice;
 mod spare;
 mod stale;
+mod trials;
 mod wait;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -65,6 +66,7 @@ pub struct Scheduler {
     preempted: VecDeque<JobId>,
     resting: resting::Resting,
     set_aside: holdings::SetAside,
+    short_places: Rare<trials::ShortPlaces>,
     grants: Rare<grants::Grants>,
     pub pace: pace::Pace,
     /// The jobs that writers give way to, by until when.

@@ -149,8 +149,12 @@ impl Scheduler {
     pub fn pop_writer(&mut self, view: &mut View, cx: &mut Context) -> Option<JobId> {
         self.pace.batch_since.get_or_insert(cx.now);
         if self.ready_writers.is_empty() {
-            let next = self.queue.next(arrival(cx));
+            let has_place = self.has_place_for_a_handler(cx, 0);
+            let next = self.queue.next(arrival(cx), has_place);
             self.start_handler(view, cx, next, Losses::default());
+            if let Some(&id) = self.ready_writers.front().filter(|_| !has_place) {
+                self.put_on_trial(id);
+            }
         }
         self.ready_writers.pop_front()
     }
@@ -191,9 +195,9 @@ impl Scheduler {
     }
 
     pub fn has_short_handler(&self, cx: &Context) -> bool {
-        let may_start = cx.may_add_a_job(self.queue.busy - self.set_aside.handlers.len())
-            && !self.scouts.used().is_some_and(|it| it.are_full());
-        !self.ready_writers.is_empty() || (self.queue.has_startable() && may_start)
+        !self.ready_writers.is_empty()
+            || self.queue.has_next(self.has_place_for_a_handler(cx, 0))
+                && !self.scouts.used().is_some_and(|it| it.are_full())
     }
 
     /// A program that has waited for loads starts its next few events at once, while what it loaded is still cached.

@@ -64,8 +64,12 @@ struct ProgramLine {
     job_bytes: usize,
     /// For that event, or else the first.
     grant: Option<Grant>,
-    /// It is in `Queue::rotation`.
+    /// It is in `Queue::rotation`, or held back.
     listed: bool,
+    /// Its first event has failed its trial.
+    needs_loads: bool,
+    /// Its job has started without a place. See `trials`.
+    is_on_trial: bool,
     skips_owed: u32,
     /// The events that it has started since the rotation last came to it.
     follow_ups: u8,
@@ -102,6 +106,9 @@ pub enum Next {
 pub struct Queue {
     lines: HashMap<Name, ProgramLine>,
     rotation: VecDeque<Name>,
+    /// Those that have left it to wait for a place. The newest takes turns with the oldest.
+    held_back: VecDeque<Name>,
+    newest_is_next: bool,
     /// Programs whose next events must wait.
     held: BTreeSet<Name>,
     /// Those whose next events wait for grants.
@@ -144,7 +151,8 @@ impl Queue {
 
     /// The capacity of a hash map depends on its seed, so that of the queue beside it stands in.
     pub fn table_bytes(&self) -> usize {
-        self.rotation.capacity().max(self.lines.len()) * size_of::<(Name, Name, ProgramLine)>()
+        (self.rotation.capacity() + self.held_back.capacity()).max(self.lines.len())
+            * size_of::<(Name, Name, ProgramLine)>()
     }
 
     pub fn trade(&mut self, spare: &mut Self, trade: Trade) {
@@ -155,6 +163,7 @@ impl Queue {
     pub fn shrink(&mut self) {
         self.lines.shrink_to(capacity_for(self.lines.len()));
         self.rotation.shrink_to(capacity_for(self.rotation.len()));
+        self.held_back.shrink_to(capacity_for(self.held_back.len()));
     }
 
     pub fn is_empty(&self) -> bool {
@@ -177,7 +186,11 @@ impl Queue {
     }
 
     pub fn has_startable(&self) -> bool {
-        !self.rotation.is_empty()
+        self.has_next(true)
+    }
+
+    pub fn has_next(&self, has_place: bool) -> bool {
+        !self.rotation.is_empty() || has_place && !self.held_back.is_empty()
     }
 
     pub fn on_feed(&mut self, event: Arc<Event>, arrival: Arrival) {
@@ -265,12 +278,23 @@ impl Queue {
         self.release(program);
     }
 
-    /// What the next program in the rotation needs.
-    pub fn next(&mut self, arrival: Arrival) -> Option<Next> {
+    /// What the next program in the rotation needs. Unless there is a place for a job that waits, only an event that may need no load.
+    pub fn next(&mut self, arrival: Arrival, has_place: bool) -> Option<Next> {
         loop {
-            let program = self.rotation.pop_front()?;
+            let held_back = has_place.then(|| self.next_held_back()).flatten();
+            let has_waited = held_back.is_some();
+            let program = held_back.or_else(|| self.rotation.pop_front())?;
             let line = self.lines.get_mut(&program)?;
-            if line.skips_owed == 0 || self.rotation.is_empty() {
+            if !has_place && (line.needs_loads || line.waiting.front().is_some_and(|it| it.event.is_none())) {
+                line.parked_until = arrival.now;
+                self.held_back.push_back(program);
+                continue;
+            }
+            // It has waited for others' loads, which is no sign of an overload either.
+            if has_waited {
+                line.parked_for += arrival.now - std::mem::replace(&mut line.parked_until, arrival.now);
+            }
+            if line.skips_owed == 0 || has_waited || self.rotation.is_empty() {
                 (line.listed, line.follow_ups) = (false, 0);
                 let must_wait = self.held.contains(&program) || self.ungranted.contains(&program);
                 let next = if must_wait { None } else { line.next(&program, arrival) };
@@ -280,6 +304,27 @@ impl Queue {
             line.skips_owed -= 1;
             self.rotation.push_back(program);
         }
+    }
+
+    fn next_held_back(&mut self) -> Option<Name> {
+        self.newest_is_next ^= !self.held_back.is_empty();
+        if self.newest_is_next { self.held_back.pop_back() } else { self.held_back.pop_front() }
+    }
+
+    pub(super) fn set_on_trial(&mut self, program: &Name, is_on_trial: bool) {
+        self.lines.get_mut(program).expect("a line outlives its job").is_on_trial = is_on_trial;
+    }
+
+    pub(super) fn is_on_trial(&self, program: &Name) -> bool {
+        self.lines.get(program).is_some_and(|line| line.is_on_trial)
+    }
+
+    /// For one that has failed its trial.
+    pub(super) fn turn_back(&mut self, event: Arc<Event>, now: Millis) {
+        let program = event.program.clone();
+        self.put_back(event, now);
+        self.on_finished(&program, Some(now), Duration::ZERO, now);
+        self.lines.get_mut(&program).expect("it has an event").needs_loads = true;
     }
 
     /// What the program needs to go on at once, unless it has done so too often.
@@ -387,6 +432,7 @@ impl Queue {
             entry.remove();
         } else {
             (line.job, line.grant) = (None, None);
+            (line.needs_loads, line.is_on_trial) = (false, false);
             line.skips_owed = (cpu.div_duration_f32(QUANTUM) as u32).min(MOST_SKIPS);
             line.parked_until = parked_until.unwrap_or(line.parked_until);
             line.list(program, &mut self.rotation);

@@ -183,9 +183,12 @@ impl Space {
         if !self.scheduler.has_short_handler(cx) {
             return self.step_long_run(cx, engine).unwrap_or(Progress::Little);
         }
-        self.scheduler
-            .pop_writer(&mut self.view, cx)
-            .map_or(Progress::Little, |job| self.step_job(cx, engine, job))
+        match self.scheduler.pop_writer(&mut self.view, cx) {
+            Some(job) if !self.scheduler.fails_for_its_code(&mut self.view, cx, &engine.runner, job) => {
+                self.step_job(cx, engine, job)
+            }
+            _ => Progress::Little,
+        }
     }
 
     fn step_long_run<R: Runner>(&mut self, cx: &mut Context, engine: &mut Engine<R>) -> Option<Progress> {

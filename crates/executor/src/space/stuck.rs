@@ -25,6 +25,9 @@ impl Space {
         if let Some(error) = lacks.exceeded {
             return self.on_exceeded(cx, id, *error);
         }
+        if self.scheduler.fails_its_trial(&mut self.view, cx, id) {
+            return;
+        }
         self.scheduler[id].set_needs(lacks.needs.into());
         self.scheduler.hold_needs(&mut self.view, id);
         if lacks.loads.is_empty() {
@@ -32,6 +35,7 @@ impl Space {
         } else if !self.scheduler.send_scout(&mut self.view, cx, id, &lacks.loads) {
             let lone = if let [Want::Doc(ix)] = lacks.loads[..] { Some(ix) } else { None };
             self.scheduler.wait_for_loads(&mut self.view, id, lacks.loads);
+            self.scheduler.hurry_loads_of_a_short_place(&mut self.view, cx, id);
             lone.into_iter().for_each(|ix| self.scheduler.load_neighbours(&mut self.view, cx, id, ix));
         }
     }

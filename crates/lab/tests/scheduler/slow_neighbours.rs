@@ -1,4 +1,4 @@
-//! A program that needs no load, beside more programs with slow loads than memory has room for.
+//! A program that needs no slow load, beside more programs with slow loads than memory has room for.
 
 use tidewell_executor::Config;
 use tidewell_model::Millis;
@@ -7,32 +7,41 @@ use tidewell_model::request::LoadFault;
 use crate::language::{Op, get, id, padded};
 use crate::world::{Setup, World};
 
-/// Each of 600 programs reads 100 KB of its own, and then five documents whose loads take 3 s.
-fn wait_of_a_warm_program(memory_budget: usize) -> Millis {
+/// Each of the programs reads 100 KB of its own, and then five documents whose loads are slow.
+/// Gives how long another program's events then wait at most, if they need no load and if they need a quick one.
+fn waits_of_another_program(programs: usize, memory_budget: usize, fault: LoadFault) -> [Millis; 2] {
     let executor = Config { memory_budget, ..Config::new(0, 0) };
     let mut world = World::new(Setup { executor, ..Setup::default() });
-    let programs = Vec::from_iter((0..600).map(|n| format!("p{n}")));
+    let programs = Vec::from_iter((0..programs).map(|n| format!("p{n}")));
     programs.iter().for_each(|program| world.deploy_plain(&[program]));
     world.deploy_plain(&["warm"]);
     world.put_all(programs.iter().map(|program| (format!("own/{program}"), padded(1, 100_000))));
     world.run("warm", Vec::new());
-    world.fault("slow/", LoadFault::Delay(3_000));
+    world.fault("slow/", fault);
     for program in &programs {
         let slow = (0..5).map(|n| id(&format!("slow/{program}/{n}"))).collect();
         world.post(program, vec![get(&format!("own/{program}")), Op::Many(slow)]);
     }
     world.run_for(500);
-    let began = world.now;
-    assert_eq!(world.run("warm", vec![Op::Add(1)]), 1);
-    let waited = world.now - began;
+    let mut waits = [0; 2];
+    for round in 0..8 {
+        for (longest, op) in waits.iter_mut().zip([Op::Add(0), get(&format!("cold/{round}"))]) {
+            let began = world.now;
+            assert_eq!(world.run("warm", vec![op, Op::Add(1)]), 1);
+            *longest = (world.now - began).max(*longest);
+        }
+        world.run_for(1_300);
+    }
     world.finish();
-    waited
+    waits
 }
 
 #[test]
-#[should_panic(expected = "known issue: the warm program waited")]
-fn known_issue_slow_loads_that_fill_the_memory_hold_up_a_program_that_needs_none() {
-    assert!(wait_of_a_warm_program(256 << 20) < 100);
-    let waited = wait_of_a_warm_program(4 << 20);
-    assert!(waited < 3_000, "known issue: the warm program waited {waited} ms");
+fn slow_loads_that_fill_the_memory_hold_up_no_other_program() {
+    for (programs, mib) in [(600, 4), (600, 1), (1_500, 4)] {
+        for fault in [LoadFault::Delay(3_000), LoadFault::Delay(500), LoadFault::Flaky(20_000)] {
+            let waits = waits_of_another_program(programs, mib << 20, fault);
+            assert!(waits.iter().all(|&it| it < 100), "{programs} programs, {mib} MiB, {fault:?}: {waits:?}");
+        }
+    }
 }
