@@ -31,6 +31,11 @@ pub enum Want {
         limit: u32,
     },
     Code(CodeHash),
+    /// It comes with the page of programs after the one before.
+    Config {
+        program: Name,
+        after: Option<Name>,
+    },
     Programs {
         after: Option<Name>,
     },

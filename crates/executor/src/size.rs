@@ -79,12 +79,14 @@ impl Size for IdRange {
     }
 }
 
-/// Of what runs load. A space asks for its own records a few pages at a time.
+/// Of what may wait for the feed.
 impl Size for Loaded {
     fn size(&self) -> usize {
         match self {
             Self::Doc(Some(found)) => found.value.size(),
             Self::Range(page) => page.items.iter().map(|(.., value)| value.size()).sum(),
+            Self::Events(page) => page.items.size(),
+            Self::Programs(page) => page.items.iter().map(|(_, program)| program.size()).sum(),
             _ => 0,
         }
     }

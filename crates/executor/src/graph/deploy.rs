@@ -12,6 +12,7 @@ use crate::cache::CellIx;
 use crate::cache::span::Span;
 use crate::index::Lasting;
 use crate::scheduler::shields::Cause;
+use crate::view::configs::slim;
 
 impl Deriver<'_> {
     pub fn deploy(&mut self, programs: Vec<(Name, Option<Program>)>) {
@@ -25,7 +26,8 @@ impl Deriver<'_> {
         self.watches.if_used(|watches| watches.drop_results_of(self.view, &names));
         self.retry_large_values();
         for (name, new) in programs {
-            let old = self.view.install(name.clone(), new.map(Rc::new));
+            let new = new.map(|it| Rc::new(slim(&mut self.view.configs, it)));
+            let old = self.view.install(name.clone(), new);
             let lasting = Lasting::of(old.as_deref());
             let stays = old.zip(self.view.program(&name));
             let stays = stays.is_some_and(|(old, new)| old.computes_as(new));

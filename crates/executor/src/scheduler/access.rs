@@ -117,6 +117,11 @@ impl Job {
         self.code = code;
     }
 
+    /// The program's real one, once the job has been prepared for it.
+    pub fn large_config(&self) -> Option<Json> {
+        self.config.as_ref().map(|config| config.value.clone())
+    }
+
     pub fn take_scouted_run(&mut self) -> Option<Box<ScoutedRun>> {
         self.scouted_run.take()
     }

@@ -114,10 +114,12 @@ impl Scheduler {
     }
 
     fn set_aside_as_stalled(&mut self, view: &mut View, id: JobId, failed: Option<&Want>) {
-        let Job { attempt, holding, held_cells, held_spans, .. } = &mut self[id];
+        let Job { attempt, holding, held_cells, held_spans, config, .. } = &mut self[id];
         let read = attempt.value_bytes + attempt.id_bytes + holding.loaded_bytes;
-        let holds_more =
-            !held_cells.is_empty() || held_spans.iter().next().is_some() || holding.place.is_some();
+        let holds_more = !held_cells.is_empty()
+            || held_spans.iter().next().is_some()
+            || holding.place.is_some()
+            || config.is_some();
         if read <= NOT_WORTH_A_RERUN && !holds_more {
             holding.is_stalled = true;
             return self.stop_counting(id);
@@ -147,7 +149,8 @@ impl Scheduler {
         let place = self[id].holding.place.take();
         self.let_go_of_reads(view, id);
         self.lift_shield(id);
-        self[id].holding.place = place;
+        let job = &mut self[id];
+        (job.code, job.config, job.holding.place) = (None, None, place);
         self.stop_counting(id);
     }
 

@@ -1,6 +1,7 @@
 //! Jobs: the work that a space has begun and not finished.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ use crate::memory_line::MemoryPlace;
 use crate::party::Party;
 use crate::rare::Rare;
 use crate::rare::has_a_blank;
+use crate::view::configs::LargeConfig;
 use crate::view::triggers::WantedBy;
 
 /// A job that misses more is in a loop, and is better off with batches, which another thread reads.
@@ -109,6 +111,7 @@ pub struct Job {
     pub(super) verifying: bool,
     pub(super) on_stale: OnStale,
     pub(super) code: Option<Arc<Code>>,
+    pub(super) config: Option<Rc<LargeConfig>>,
     /// The documents that its run is making an index's entries for.
     pub(super) to_index: Vec<(DocId, Json)>,
     /// Its index is being built.
@@ -209,6 +212,7 @@ impl Job {
                 verifying: false,
                 on_stale: OnStale::Evaluate,
                 code: None,
+                config: None,
                 to_index: Vec::new(),
                 is_scanning: false,
                 held_cells: Rare::default(),

@@ -69,7 +69,7 @@ impl Scheduler {
         let program = view.program(&event.program)?;
         let edition = Edition {
             code: job.code.clone()?,
-            config: program.config.clone(),
+            config: job.large_config().unwrap_or_else(|| program.config.clone()),
             bounds: program.bounds.clone(),
         };
         let waiter = Waiter { job: id, ticket: job.ticket };

@@ -1,10 +1,11 @@
 //! Jobs that wait for loads and for each other. `space/stuck` has the waits that end badly.
 
+use std::rc::Rc;
 use std::sync::Arc;
 
-use tidewell_model::program::Code;
+use tidewell_model::program::{Code, Program};
 use tidewell_model::run::Runner;
-use tidewell_model::{CodeHash, DocId, HashSet, Millis, Name, mark};
+use tidewell_model::{DocId, HashSet, Millis, Name, mark};
 
 use super::Scheduler;
 use super::job::{Losses, Task, Wait};
@@ -13,6 +14,7 @@ use crate::cache::{Cell, CellIx, Edge, JobId};
 use crate::context::Context;
 use crate::loader::{Waiter, Want};
 use crate::view::View;
+use crate::view::configs::{LargeConfig, has_large_config};
 
 /// How many derived values, with how many inputs each, may tell what their program's handler will read.
 const FEW_TO_GUESS_FROM: usize = 4;
@@ -138,15 +140,16 @@ impl Scheduler {
         true
     }
 
-    /// The job's code, unless it must first wait for that or for the value that it is to replace.
+    /// The job's code, unless it must first wait for that, its config or the value that it is to replace.
     pub fn prepare(
         &mut self,
         view: &mut View,
         cx: &mut Context,
         runner: &impl Runner,
         id: JobId,
-        hash: CodeHash,
+        (name, program): (&Name, &Program),
     ) -> Option<Arc<Code>> {
+        let hash = program.code;
         let job = self.jobs.get_mut(id.0).expect("the job has not ended");
         let mut loads = Vec::new();
         if let Some(seed) = find_seed(&mut self.seeds_ahead, &self.queue, view, id, job) {
@@ -155,6 +158,11 @@ impl Scheduler {
         job.code = job.code.take().filter(|code| code.hash == hash).or_else(|| cx.code(runner, &hash));
         if job.code.is_none() {
             loads.push(Want::Code(hash));
+        }
+        job.config.take_if(|config| !config.is_of(program));
+        if has_large_config(program) && job.config.is_none() {
+            job.config = view.configs.get(program);
+            loads.extend(job.config.is_none().then(|| view.want_config(name)));
         }
         // Only a known old value can show that its readers need not run.
         if let Task::Derive(ix) = job.task
@@ -213,6 +221,20 @@ impl Scheduler {
         if is_last || self[owner].exceeded().is_some() {
             self.wake(waiter.job, false);
         }
+    }
+
+    /// Ends the load of a config, whose waiters ask again if it has not come.
+    pub fn settle_config(
+        &mut self,
+        view: &mut View,
+        cx: &mut Context,
+        want: &Want,
+        config: Option<Rc<LargeConfig>>,
+    ) {
+        for waiter in view.loader().waiters(want).to_vec() {
+            self.claim(waiter).into_iter().for_each(|job| job.config = config.clone());
+        }
+        self.settle(view, cx, want, config.map_or(0, |it| it.value.byte_len()));
     }
 
     pub fn settle(&mut self, view: &mut View, cx: &mut Context, want: &Want, bytes: usize) {

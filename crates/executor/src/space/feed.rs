@@ -25,7 +25,7 @@ impl Space {
         if self.view.is_open() && feed.after <= self.view.seq() {
             self.apply_feed(cx, feed.through, feed.items);
         } else {
-            self.view.keep_feed(feed.after, feed.through, feed.items);
+            self.view.keep_feed(feed.after, feed.through, feed.items, cx.is_short_of_memory());
         }
         self.catch_up(cx);
         if feed.after > self.view.seq() {

@@ -18,6 +18,7 @@ use crate::rare::Rare;
 use crate::scheduler::Scheduler;
 use crate::usage::Tally;
 use crate::view::View;
+use crate::view::configs::Configs;
 use crate::view::opening::Start;
 
 /// How long a space must have been idle to be given back early, when eviction has emptied its cache.
@@ -59,6 +60,9 @@ impl Space {
     /// Frees cached values, and is true once it has come to the end of them.
     pub fn evict(&mut self, cx: &mut Context, wanted: usize, visits: &mut usize) -> bool {
         self.scheduler.set_aside_stalled_jobs(&mut self.view, cx);
+        if cx.is_short_of_memory() {
+            self.view.configs.if_used(Configs::evict);
+        }
         if cx.now < self.evicts_from {
             *visits = visits.saturating_sub(VISITS_IN_VAIN);
             return true;

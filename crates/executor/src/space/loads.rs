@@ -15,6 +15,7 @@ use crate::context::Context;
 use crate::loader::{Asked, Batch, Loader, Want};
 use crate::scheduler::queue::arrival;
 use crate::size::Size;
+use crate::view::configs::{has_large_config, slim};
 use crate::view::opening::Start;
 
 /// A store's reader answers no other space while it reads a batch.
@@ -57,6 +58,12 @@ impl Space {
             if self.view.is_moot(&want) {
                 mark!("a load has lost all its waiters");
                 self.scheduler.settle(&mut self.view, cx, &want, 0);
+                continue;
+            }
+            if let Want::Config { program, .. } = &want
+                && let Some(config) = self.view.program(program).and_then(|it| self.view.configs.get(it))
+            {
+                self.scheduler.settle_config(&mut self.view, cx, &want, Some(config));
                 continue;
             }
             if matches!(want, Want::Range { .. }) {
@@ -154,8 +161,10 @@ impl Space {
         asked: Asked,
     ) {
         self.view.on_landed(&want, asked.seq);
-        let is_own_record =
-            !matches!(want, Want::Doc(_) | Want::Range { .. } | Want::Code(_) | Want::Seed(_));
+        let is_own_record = !matches!(
+            want,
+            Want::Doc(_) | Want::Range { .. } | Want::Code(_) | Want::Config { .. } | Want::Seed(_)
+        );
         let is_dispensable = matches!(want, Want::Changes { .. } | Want::LikelyReads);
         if loaded == Loaded::Unreadable && is_own_record && !is_dispensable {
             self.report_unreadable(cx, &want);
@@ -183,6 +192,18 @@ impl Space {
                     self.scheduler.on_load_settled(cx.now, waiter, 0);
                 }
             }
+            (Want::Config { program, .. }, Loaded::Programs(page)) => {
+                let has_passed = !page.more || page.items.last().is_some_and(|(last, _)| last >= program);
+                page.items.into_iter().for_each(|(_, it)| drop(slim(&mut self.view.configs, it)));
+                let wanted = self.view.program(program).filter(|it| has_large_config(it));
+                match wanted.map(|it| self.view.configs.get(it)) {
+                    // The store leaves out a program whose row is damaged.
+                    Some(None) if has_passed && snapshot.0 == self.view.seq() => {
+                        self.fail_load(cx, &want, asked.last_job)
+                    }
+                    config => self.scheduler.settle_config(&mut self.view, cx, &want, config.flatten()),
+                }
+            }
             (Want::Seed(_), Loaded::Seed(seed)) => self.scheduler.on_seed(&mut self.view, cx, &want, seed),
             (Want::LikelyReads, loaded) => {
                 self.view.loader_mut().finish(&want);
@@ -195,9 +216,7 @@ impl Space {
                 self.scheduler.settle(&mut self.view, cx, &want, 0);
             }
             (Want::OutboxCount, Loaded::Events(_)) => self.scheduler.settle(&mut self.view, cx, &want, 0),
-            (Want::Doc(_) | Want::Range { .. } | Want::Code(_) | Want::Seed(_), Loaded::Unreadable) => {
-                self.fail_load(cx, &want, asked.last_job)
-            }
+            (_, Loaded::Unreadable) if !is_own_record => self.fail_load(cx, &want, asked.last_job),
             // The snapshot can hold no such row, so the damage is beside the point.
             (&Want::Changes { after }, Loaded::Unreadable) if after >= snapshot.0 => {
                 self.view.loader_mut().finish(&want);

@@ -195,9 +195,12 @@ impl Space {
         if let Some(cpu_ms) = bounds.cpu_ms.filter(|_| owner == id) {
             self.scheduler[id].attempt_mut().cpu_ms = cpu_ms;
         }
-        let Some(code) = self.scheduler.prepare(&mut self.view, cx, &engine.runner, id, program.code) else {
+        let Some(code) = self.scheduler.prepare(&mut self.view, cx, &engine.runner, id, (&name, &program))
+        else {
             return Progress::Little;
         };
+        let large_config = self.scheduler[id].large_config();
+        let config = large_config.as_ref().unwrap_or(config);
         let entry = match &target {
             Callee::Handler(event) => Entry::Handler(event),
             Callee::Derived(name) => Entry::Derived(name),

@@ -14,6 +14,7 @@ use crate::size::{KIB, MIB, Size};
 /// How long the feed may trail what a reply has shown before it counts as lost.
 const GRACE: Millis = 20;
 const EARLY_FEED_BYTES: usize = 8 * MIB;
+const FRUGAL_FEED_BYTES: usize = 16 * KIB;
 
 #[derive(Default)]
 pub struct Lag {
@@ -24,7 +25,7 @@ pub struct Lag {
     repair_at: Option<Millis>,
     /// By `after` and `through`.
     feeds: BTreeMap<(Seq, Seq), Vec<FeedItem>>,
-    feed_bytes: usize,
+    pub(super) feed_bytes: usize,
     replies: Vec<(Batch, LoadReply)>,
     pub(super) reply_bytes: usize,
 }
@@ -45,9 +46,10 @@ impl View {
         self.lag.is_fate_due = is_due;
     }
 
-    /// For a feed that cannot be applied yet.
-    pub fn keep_feed(&mut self, after: Seq, through: Seq, items: Vec<FeedItem>) {
-        if self.lag.feed_bytes < EARLY_FEED_BYTES {
+    /// For a feed that cannot be applied yet. One that is not kept is repaired.
+    pub fn keep_feed(&mut self, after: Seq, through: Seq, items: Vec<FeedItem>, is_frugal: bool) {
+        let fits = !is_frugal || self.lag.feed_bytes + items.size() <= FRUGAL_FEED_BYTES;
+        if fits && self.lag.feed_bytes < EARLY_FEED_BYTES {
             self.lag.feeds.entry((after, through)).or_insert_with(|| {
                 self.lag.feed_bytes += KIB + items.size();
                 items

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewell_model::load::{Load, LoadBatch};
 use tidewell_model::request::Request;
-use tidewell_model::{Seq, limits};
+use tidewell_model::{Name, Seq, limits};
 
 use super::View;
 use crate::cache::{CellIx, Reader};
@@ -47,7 +47,7 @@ impl View {
                 Load::Range { range: Arc::unwrap_or_clone(range), reverse, limit }
             }
             Want::Code(hash) => Load::Code(hash),
-            Want::Programs { after } => Load::Programs { after },
+            Want::Programs { after } | Want::Config { after, .. } => Load::Programs { after },
             Want::Graph { after } => Load::Graph { after },
             Want::Changes { after } => Load::Changes { after },
             Want::Backlog { after } => Load::Events { after, limit: BACKLOG_PAGE },
@@ -74,6 +74,11 @@ impl View {
         self.loader.finish(want)
     }
 
+    pub fn want_config(&self, program: &Name) -> Want {
+        let after = self.programs.keys().filter(|other| *other < program).max().cloned();
+        Want::Config { program: program.clone(), after }
+    }
+
     pub fn load_for_space(&mut self, want: Want) {
         self.loader.request(want, Priority::Space, Party::default(), None);
     }
@@ -87,6 +92,7 @@ impl View {
             Want::LikelyReads => "the first event's likely documents".to_owned(),
             Want::Seed(_) => "the event's seed".to_owned(),
             Want::Code(_) => "the program's code".to_owned(),
+            Want::Config { .. } => "the program's config".to_owned(),
             Want::Programs { .. } => "the space's programs".to_owned(),
             Want::Graph { .. } => "the inputs of the space's derived values".to_owned(),
             Want::Changes { .. } => "the space's latest changes".to_owned(),

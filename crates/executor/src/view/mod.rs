@@ -1,8 +1,9 @@
 //! The space's copy of the store's state, at one seq.
 //!
 //! `opening` finds that seq, and `lag` keeps what has arrived ahead of it. `loads` asks for what runs lack.
-//! `triggers` knows which derived values the programs follow.
+//! `triggers` knows which derived values the programs follow, and `configs` keeps their large configs.
 
+pub mod configs;
 mod lag;
 mod loads;
 pub mod opening;
@@ -34,6 +35,7 @@ pub struct View {
     lag: Lag,
     programs: HashMap<Name, Rc<Program>>,
     program_bytes: usize,
+    pub configs: Rare<configs::Configs>,
     triggers: Triggers,
 }
 
@@ -50,6 +52,7 @@ impl View {
             lag,
             programs,
             program_bytes: 0,
+            configs: Rare::default(),
             triggers,
         }
     }
@@ -119,6 +122,15 @@ impl View {
         self.programs.get(name).map(Rc::as_ref)
     }
 
+    /// With its real config, if that is at hand.
+    pub fn whole_program(&self, name: &Name) -> Option<Program> {
+        let mut program = self.program(name)?.clone();
+        if configs::has_large_config(&program) {
+            program.config = self.configs.get(&program)?.value.clone();
+        }
+        Some(program)
+    }
+
     pub fn is_confined(&self, program: &Name) -> bool {
         self.programs.get(program).is_some_and(|it| it.bounds.can.is_some())
     }
@@ -126,6 +138,8 @@ impl View {
     pub fn bytes(&self) -> usize {
         self.cache.bytes()
             + self.program_bytes
+            + self.configs.used().map_or(0, configs::Configs::bytes)
+            + self.lag.feed_bytes
             + self.lag.reply_bytes
             + self.loader.used().map_or(0, Loader::table_bytes)
     }

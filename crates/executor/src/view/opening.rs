@@ -14,6 +14,7 @@ use tidewell_model::wave::Lack;
 use tidewell_model::{DocId, Name, Seq, mark};
 
 use super::View;
+use super::configs::slim;
 use crate::index::Lasting;
 use crate::loader::Want;
 
@@ -108,7 +109,7 @@ impl View {
                     Some(program) if change.is_upgrade => {
                         _ = opening.upgrades.insert(name, (change.seq, program))
                     }
-                    program => opening.learn(name, change.seq, program),
+                    program => opening.learn(name, change.seq, program.map(|it| slim(&mut self.configs, it))),
                 }
             }
         }
@@ -166,7 +167,9 @@ impl View {
         opening.programs_seq = opening.programs_seq.max(seq);
         opening.oldest_programs_seq = Some(opening.oldest_programs_seq.map_or(seq, |oldest| oldest.min(seq)));
         opening.programs_done = after.is_none();
-        page.items.into_iter().for_each(|(name, program)| opening.learn(name, seq, Some(program)));
+        page.items
+            .into_iter()
+            .for_each(|(name, program)| opening.learn(name, seq, Some(slim(&mut self.configs, program))));
         if after.is_some() {
             self.load_for_space(Want::Programs { after });
         }

@@ -151,7 +151,7 @@ impl Publisher<'_> {
         name: Name,
         calls: Vec<(TopicId, QueryCall, Listings)>,
     ) {
-        let program = self.view.program(&name).cloned();
+        let program = self.view.whole_program(&name);
         let found = program.and_then(|program| Some((cx.code(runner, &program.code)?, program)));
         let can_run = |(_, call, _): &(_, QueryCall, _)| {
             found.iter().any(|it| it.1.manifest.queries.contains(&call.name))

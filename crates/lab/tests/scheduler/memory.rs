@@ -120,15 +120,18 @@ fn eviction_does_not_copy_all_that_a_run_has_listed_after_each_of_its_slices() {
     world.finish();
 }
 
-/// What the holder has in memory when one of 64 programs has run, each with a config of that size.
+/// What the holder has in memory when 64 programs have run, each with a config of that size.
 fn held_for_programs(config_bytes: usize) -> usize {
     let executor = Config { memory_budget: BUDGET, ..Config::new(0, 0) };
     let mut world = World::new(Setup { executor, ..Setup::default() });
     for program in 0..64 {
         let request = Request::Deploy {
             program: name(&format!("p{program}")),
-            code: Some(CodeRef::New(code(&["run"], &[], &[], &[]))),
-            config: Some(padded(number(&world.library.config(Vec::new())), config_bytes)),
+            code: Some(CodeRef::New(code(&["run"], &[], &[], &["v"]))),
+            config: Some(padded(
+                number(&world.library.config(vec![(name("v"), vec![get("count"), Op::Add(program)])])),
+                config_bytes,
+            )),
             accept_from: None,
             annotation: None,
             bounds: Default::default(),
@@ -136,7 +139,15 @@ fn held_for_programs(config_bytes: usize) -> usize {
         world.ask(SPACE, request).unwrap();
     }
     world.evict();
-    world.run("p0", Vec::new());
+    for count in 1..=2 {
+        world.put("count", count);
+        (0..64).for_each(|program| {
+            assert_eq!(
+                world.run(&format!("p{program}"), vec![get(&format!("@p{program}/v"))]),
+                count + program
+            )
+        });
+    }
     world.run_for(1_000);
     let held = world.holder_stats().cache_bytes as usize;
     world.finish();
@@ -144,11 +155,10 @@ fn held_for_programs(config_bytes: usize) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "known issue: programs take")]
-fn known_issue_an_open_space_keeps_all_its_programs_beyond_the_budget() {
+fn an_open_space_lets_go_of_large_configs_and_loads_them_again() {
     assert!(held_for_programs(100) < BUDGET);
     let held = held_for_programs(250 << 10);
-    assert!(held < 2 * BUDGET, "known issue: programs take {held} bytes");
+    assert!(held < 2 * BUDGET, "programs take {held} bytes");
 }
 
 fn world_with_budget() -> World {

@@ -235,10 +235,14 @@ impl Deriver<'_> {
         }
         let (program, name) = self.view.names_of(index);
         let maker = match self.view.program_of_index(index).cloned() {
-            Some(program) => Some((
-                program.clone(),
-                self.scheduler.prepare(self.view, cx, runner, id, program.code).ok_or(Halt::Settled)?,
-            )),
+            Some(mut maker) => {
+                let code = self
+                    .scheduler
+                    .prepare(self.view, cx, runner, id, (&program, &maker))
+                    .ok_or(Halt::Settled)?;
+                maker.config = self.scheduler[id].large_config().unwrap_or(maker.config);
+                Some((maker, code))
+            }
             None => None,
         };
         while let Some((token, items)) =

@@ -7,6 +7,7 @@ use std::time::Duration;
 use rand::Rng;
 use tidewell_executor::{Config, Errand, Executor};
 use tidewell_gateway::Backend;
+use tidewell_model::budget::Budget;
 use tidewell_model::cluster::NodeInfo;
 use tidewell_model::feed::Beat;
 use tidewell_model::near::IfQuick;
@@ -66,9 +67,11 @@ pub struct SimLanes {
 impl SimLanes {
     pub fn new(port: &Arc<Port>, info: &NodeInfo) -> Self {
         let (knobs, me) = (&port.world.knobs, port.me);
+        let budget = Budget::new(knobs.budget());
         let executor = |lane: LaneId| {
             let config = Config {
                 memory_budget: knobs.executor_memory,
+                budget: budget.clone(),
                 topics_for_errands: knobs.topics_for_errands,
                 misses_for_scouts: knobs.topics_for_errands.min(Config::new(0, 0).misses_for_scouts),
                 loads_in_flight: knobs.loads_in_flight,

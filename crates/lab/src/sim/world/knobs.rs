@@ -21,6 +21,7 @@ const TINY_WAVE: usize = 4 * KIB;
 /// Room for the triggers of four watched cells, which is more than any but a flood sets.
 const TINY_TRIGGERS: usize = 2 * KIB;
 const TINY_CACHE: usize = 16 * KIB;
+const SMALL_CACHE: usize = 256 * KIB;
 
 #[derive(Clone, Debug)]
 pub struct Knobs {
@@ -126,7 +127,7 @@ impl Knobs {
             only_wrong_clock: None,
             stints_loads: rng.random_ratio(1, 3),
             lanes: one_of(rng, [1, 2]),
-            executor_memory: one_of(rng, [TINY_CACHE, 256 * KIB, 256 * MIB]),
+            executor_memory: one_of(rng, [TINY_CACHE, SMALL_CACHE, 256 * MIB]),
             loads_in_flight: one_of(rng, [4, 32, 4_096]),
             derived_bytes: one_of(rng, [200, 4 * MIB, 4 * MIB]),
             idle_after: one_of(rng, [20, 500, 30_000]),
@@ -205,7 +206,7 @@ impl Knobs {
             rate: 50,
             length: drawn.length.min(10_000),
             faults: [&drawn.faults[..], &[(Kind::Evict, 40), (Kind::Burst, 40)]].concat(),
-            executor_memory: one_of(rng, [64 * KIB, 256 * KIB, 256 * MIB]),
+            executor_memory: one_of(rng, [64 * KIB, SMALL_CACHE, 256 * MIB]),
             quick_loads_percent: one_of(rng, [0, 0, 50]),
             topics_for_errands: 1,
             ..drawn
@@ -257,6 +258,11 @@ impl Knobs {
             placement: Policy::default(),
             ..Self::draw(rng)
         }
+    }
+
+    /// A node's, for its work. Beside a tiny cache, a tight one would let too little get done.
+    pub fn budget(&self) -> usize {
+        if self.executor_memory == SMALL_CACHE { 32 * KIB } else { 256 * MIB }
     }
 
     /// Only a space that gets many requests, and that tiny waves or a tiny cache hold back, may fall minutes behind.
