@@ -195,7 +195,12 @@ impl<R: Runner> Executor<R> {
     }
 
     fn addressee_of(&mut self, from: NodeId, feed: &Feed) -> Option<SpaceId> {
+        let opened = self.cx.stats.spaces_opened;
         let id = self.leased(&feed.space, feed.holder, feed.epoch)?;
+        if self.cx.stats.spaces_opened > opened {
+            // A new leader's grants come before the map names it.
+            self.cx.caller.try_out(feed.space.space_hash(), from);
+        }
         if feed.nudge {
             self.cx.send(from, Message::Alive { space: feed.space.clone(), epoch: feed.epoch });
         }

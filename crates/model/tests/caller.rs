@@ -61,6 +61,22 @@ fn a_call_is_repeated_on_a_clogged_link_only_after_a_long_time() {
 }
 
 #[test]
+fn a_call_that_is_turned_away_between_two_leaders_does_not_go_back_to_the_one_that_never_answered() {
+    let mut caller = posting(Some("k"), FOREVER);
+    sent(&mut caller);
+    caller.learn(&route(2, 2));
+    let mut asked = Vec::new();
+    for now in (100..300).step_by(10) {
+        caller.tick(now);
+        for (to, id) in sent(&mut caller) {
+            asked.push(to);
+            caller.on_reply(now, id, Err(Refusal::Elsewhere(Some(Route { leader: None, ..route(3, 0) }))));
+        }
+    }
+    assert!(asked.len() > 4 && !asked.contains(&1), "{asked:?}");
+}
+
+#[test]
 fn a_redirect_is_followed_once_even_if_it_arrives_twice() {
     let mut caller = posting(None, 5_000);
     let (_, first) = sent(&mut caller)[0];

@@ -121,6 +121,8 @@ pub struct Caller<T> {
     router: Router,
     /// The nodes that have not answered since their link broke, and when each may next be tried.
     scout_at: BTreeMap<NodeId, Millis>,
+    /// Those that have left a call unanswered, and have answered none since. Their links may be choked, or about to break.
+    mute: BTreeSet<NodeId>,
     searches: BTreeMap<ShardId, Search>,
     /// Only these are trusted to be holding a call on purpose. Dialling a silent node takes seconds to fail.
     answered_at: HashMap<NodeId, Millis>,
@@ -145,6 +147,7 @@ impl<T> Caller<T> {
             next_number: 0,
             router: Router::default(),
             scout_at: BTreeMap::new(),
+            mute: BTreeSet::new(),
             searches: BTreeMap::new(),
             answered_at: HashMap::default(),
             clogged_at: HashMap::default(),
@@ -195,6 +198,12 @@ impl<T> Caller<T> {
         }
     }
 
+    /// The next calls for the hash's shard go to a node that has acted as its leader.
+    pub fn try_out(&mut self, hash: SpaceHash, node: NodeId) {
+        self.mute.remove(&node);
+        self.router.try_out(hash, node);
+    }
+
     pub fn forget_routes(&mut self) {
         self.router = Router::default();
     }
@@ -209,6 +218,7 @@ impl<T> Caller<T> {
         };
         for number in self.numbers_where(is_astray) {
             let mut pending = self.take(number).expect("it was just listed");
+            self.mute.extend(pending.sent_to);
             pending.leave_open();
             self.put(Pending { sent_to: None, wake_at: 0, has_news: true, ..pending });
         }
@@ -381,6 +391,7 @@ impl<T> Caller<T> {
             } else if self.keeps_waiting(now, &pending) {
                 self.put(Pending { wake_at: pending.deadline.min(now + ATTEMPT_TIMEOUT / 2), ..pending });
             } else {
+                self.mute.extend(pending.sent_to);
                 pending.timeouts += u32::from(!pending.has_scouted);
                 self.avoid_last_target(&pending);
                 self.fate_unknown(now, pending);
@@ -456,10 +467,12 @@ impl<T> Caller<T> {
             self.scout_at.insert(copy, now + SCOUT_EVERY);
             return Some(copy);
         }
-        for _ in 0..replicas.len() {
-            let Some(down) = self.router.target(hash).filter(|it| self.scout_at.contains_key(it)) else {
-                break;
-            };
+        let (copies, leader) = (replicas.len(), *leader);
+        let is_passed_over = |it: &NodeId| {
+            self.scout_at.contains_key(it) || leader != Some(*it) && !may_guess && self.mute.contains(it)
+        };
+        for _ in 0..copies {
+            let Some(down) = self.router.target(hash).filter(is_passed_over) else { break };
             self.router.avoid(hash, down);
         }
         self.router.target(hash)
@@ -500,6 +513,7 @@ impl<T> Caller<T> {
 
     fn note_reachable(&mut self, node: NodeId) {
         self.scout_at.remove(&node);
+        self.mute.remove(&node);
     }
 
     fn fate_unknown(&mut self, now: Millis, mut pending: Pending<T>) {
