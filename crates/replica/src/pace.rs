@@ -2,8 +2,8 @@
 //!
 //! Copying takes cores, links and disks at both ends, from nodes that may just have inherited a dead store's work. So copies
 //! that no quorum counts on get what events leave: the pace falls fast while those wait, and rises slowly while they do not.
-//! The least pace doubles for as long as it holds copies back. So a small repair is gentle, and a large one ends soon under
-//! any load. A copy that its group needs is not held back, and its bytes count against the others'.
+//! The least pace goes by what a store holds, since a lost one held about as much. So a small repair is gentle, and a large
+//! one ends in time under any load. A copy that its group needs is not held back, and its bytes count against the others'.
 //!
 //! The group's log is kept for the copy meanwhile, up to a limit. As that nears, the copy stops sparing events,
 //! and only if that does not help are the group's writers slowed.
@@ -20,11 +20,11 @@ const HARMFUL_DELAY: Millis = 25;
 const LEAST_SHARE: u64 = 60;
 const FIRST_SHARE: u64 = 250;
 const HURRIED_SHARE: u64 = 500;
-/// The least share grows to this for groups that have all their voters, and to the whole for those that lack one.
-const SHARE_OF_A_LONG_MOVE: u64 = 400;
-const LEAST_DOUBLES_EVERY: Millis = 4_000;
-/// More than it takes to reach the whole, so that the pause between two copies does not undo that.
-const MOST_HELD_BACK: Millis = 7 * LEAST_DOUBLES_EVERY;
+/// The least pace would copy all that the store holds in about these times, for groups that lack a voter and for others.
+/// They leave a margin, since rows are larger on the way than on the disk.
+const REPAIRS_END_WITHIN_S: u64 = 75;
+const MOVES_END_WITHIN_S: u64 = 240;
+const MOST_SHARE_OWED_TO_MOVES: u64 = 400;
 /// Harm takes all of the share in about this time, and calm gives all of it back in that.
 const FALLS_WITHIN: Millis = 300;
 const RISES_WITHIN: Millis = 4_000;
@@ -36,25 +36,23 @@ pub(crate) const BRAKE_AT_PERCENT: u64 = 50;
 pub(crate) struct Pace {
     /// How long work has lately waited on this node.
     pub delay: Millis,
+    /// Of all its copies.
+    pub stored_bytes: u64,
     /// In millionths.
     share: u64,
     budget_bytes: i64,
     hurries_for: Millis,
     /// Since anything was copied.
     unused_for: Millis,
-    /// For how long the budget has lately been used up. Time with room takes back half its length.
-    held_back_for: Millis,
     repairs_for: Millis,
+    /// Copies no longer give way to events.
+    pub is_pressed: bool,
 }
 
 impl Pace {
     pub fn tick(&mut self, config: &Config, elapsed: Millis) {
         self.hurries_for = self.hurries_for.saturating_sub(elapsed);
         self.repairs_for = self.repairs_for.saturating_sub(elapsed);
-        self.held_back_for = match self.has_room() {
-            true => self.held_back_for.saturating_sub(elapsed.div_ceil(2)),
-            false => MOST_HELD_BACK.min(self.held_back_for + elapsed),
-        };
         self.unused_for += elapsed;
         let share = match self.delay >= HARMFUL_DELAY {
             true => self.share - self.share * elapsed.min(FALLS_WITHIN) / FALLS_WITHIN,
@@ -63,26 +61,26 @@ impl Pace {
         // A calm without copying does not show how much of it events can bear.
         let most = if self.unused_for > config.stall_ms() { FIRST_SHARE } else { 1_000 };
         self.share = share.clamp(1_000 * LEAST_SHARE, 1_000 * most);
-        let permille = (self.share / 1_000).max(self.least_share());
+        let least = self.least_share(config);
+        self.is_pressed = least >= MOST_SHARE_OWED_TO_MOVES;
+        let permille = (self.share / 1_000).max(least);
         let bytes_per_s = 2 * config.snapshot_bytes_per_s as u64 * permille / 1_000;
         let earned_in = |span: Millis| (bytes_per_s * span).div_ceil(1000) as i64;
         // A longer rest would look like a stall.
         let budget = self.budget_bytes.max(-earned_in(config.election_ms));
         // A copy in a hurry must not lose what it earns while it waits for a busy thread.
-        let saved_for = if self.is_pressed() { config.heartbeat_ms.max(elapsed) } else { elapsed };
+        let saved_for = if self.is_pressed { config.heartbeat_ms.max(elapsed) } else { elapsed };
         self.budget_bytes =
             (budget + earned_in(elapsed)).min(earned_in(saved_for).max(config.chunk_bytes as i64));
     }
 
-    fn least_share(&self) -> u64 {
-        let grown = LEAST_SHARE << (self.held_back_for / LEAST_DOUBLES_EVERY);
-        let most = if self.repairs_for > 0 { 1_000 } else { SHARE_OF_A_LONG_MOVE };
-        grown.min(most).max(if self.hurries_for > 0 { HURRIED_SHARE } else { 0 })
-    }
-
-    /// Whether copies no longer give way to events.
-    pub fn is_pressed(&self) -> bool {
-        self.least_share() >= SHARE_OF_A_LONG_MOVE
+    fn least_share(&self, config: &Config) -> u64 {
+        let (seconds, most) = match self.repairs_for {
+            0 => (MOVES_END_WITHIN_S, MOST_SHARE_OWED_TO_MOVES),
+            _ => (REPAIRS_END_WITHIN_S, 1_000),
+        };
+        let owed = 1_000 * self.stored_bytes / seconds / (2 * config.snapshot_bytes_per_s as u64);
+        owed.min(most).max(if self.hurries_for > 0 { HURRIED_SHARE } else { 0 })
     }
 
     pub fn hurry(&mut self, config: &Config) {

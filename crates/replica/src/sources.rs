@@ -142,7 +142,7 @@ impl Sources {
         let waiting =
             needed.chain(others).filter(|(_, it)| it.wanted.is_some() && !self.reading.contains(&it.to));
         let next = waiting.min_by_key(|(_, transfer)| transfer.turn).map(|(at, _)| at);
-        next.filter(|_| self.reading.len() < if pace.is_pressed() { MAX_SENDING } else { 1 })
+        next.filter(|_| self.reading.len() < if pace.is_pressed { MAX_SENDING } else { 1 })
     }
 
     pub fn has_work(&self, pace: &Pace) -> bool {

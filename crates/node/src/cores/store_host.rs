@@ -406,6 +406,8 @@ impl<E: Engine> StoreHost<E> {
     pub fn readings(&mut self) -> StoreReadings {
         let (groups, now) = (self.replicas.status(), self.millis());
         self.elections.observe(now, &groups);
+        let stored_bytes = groups.iter().map(|group| group.size_bytes).sum();
+        self.replicas.set_stored_bytes(stored_bytes);
         let is_leaderless = |copy: &GroupStatus| self.elections.is_leaderless(now, copy.group);
         let count = |test: fn(&GroupStatus) -> bool| groups.iter().filter(|group| test(group)).count() as u64;
         let of_shard = |&group: &ShardId| {
@@ -476,7 +478,7 @@ impl<E: Engine> StoreHost<E> {
             damaged: count(|group| group.damaged),
             backup_age: self.backed_up_at.map(|at| self.millis().saturating_sub_signed(at)),
             change_log_bytes: self.delegated.keys().map(|&shard| self.change_logs.bytes(shard)).sum(),
-            stored_bytes: groups.iter().map(|group| group.size_bytes).sum(),
+            stored_bytes,
         }
     }
 

@@ -63,6 +63,11 @@ impl<E: Engine, T> Replicas<E, T> {
         self.context.is_stalled = is_stalled;
     }
 
+    /// The size of all its copies. The more it holds, the less new copies give way to events.
+    pub fn set_stored_bytes(&mut self, bytes: u64) {
+        self.context.pace.stored_bytes = bytes;
+    }
+
     /// While the disk is nearly full, new copies take in no rows.
     pub fn set_nearly_full(&mut self, is_nearly_full: bool) {
         self.context.is_nearly_full = is_nearly_full;

@@ -28,7 +28,7 @@ fn add_fourth_copy(cluster: &mut Cluster, delay: Millis) {
 
 #[test]
 fn a_new_copy_gives_way_to_events_at_either_end_and_a_voter_does_not() {
-    let begin_a_copy = |is_new: bool, waiting: &[usize]| {
+    let time_a_copy = |is_new: bool, waiting: &[usize]| {
         let mut cluster = Cluster::new(1, 4, 1, |config| {
             slow_snapshots(config);
             (config.snapshot_bytes_per_s, config.demote_ms) = (10_000, 3_600_000);
@@ -41,21 +41,20 @@ fn a_new_copy_gives_way_to_events_at_either_end_and_a_voter_does_not() {
             cluster.restart_with(node, Disk::default());
         }
         waiting.iter().for_each(|&node| cluster.core(node).set_delay(100));
-        cluster.run(4_000);
-        rows_on(&cluster, node)
+        cluster.await_that("the copy", |cluster| cluster.status(node, 1).is_some_and(|it| it.has_state))
     };
-    let calm = begin_a_copy(true, &[]);
+    let calm = time_a_copy(true, &[]);
     for waiting in [&[3][..], &[0, 1, 2]] {
-        let taken = begin_a_copy(true, waiting);
-        assert!((11 * taken / 2..16 * taken).contains(&calm), "{calm} and {taken} bytes");
+        let took = time_a_copy(true, waiting);
+        assert!((11 * calm / 2..16 * calm).contains(&took), "{calm} and {took} ms");
     }
-    assert!(3 * begin_a_copy(false, &[0, 1, 2]) > calm);
+    assert!(time_a_copy(false, &[0, 1, 2]) < 3 * calm);
 }
 
-/// At the least pace these rows would take eight minutes.
+/// At the pace of a small store these rows would take eight minutes.
 #[test]
-fn a_long_copy_gives_way_less_and_less_and_not_at_all_while_its_group_lacks_a_voter() {
-    let time_a_copy = |is_repair: bool, delay| {
+fn a_large_store_gives_way_to_events_only_as_far_as_its_copies_still_end_in_time() {
+    let time_a_copy = |is_repair: bool| {
         let mut cluster = Cluster::new(1, 4, 1, |config| {
             tiny(config);
             config.snapshot_bytes_per_s = 4_000;
@@ -65,13 +64,17 @@ fn a_long_copy_gives_way_less_and_less_and_not_at_all_while_its_group_lacks_a_vo
             cluster.crash(2);
             cluster.run(20_000);
         }
-        [0, 1].into_iter().for_each(|node| cluster.core(node).set_delay(delay));
-        add_fourth_copy(&mut cluster, delay);
+        let bytes = rows_on(&cluster, 0);
+        for node in [0, 1, 3] {
+            cluster.core(node).set_delay(100);
+            cluster.core(node).set_stored_bytes(bytes);
+        }
+        add_fourth_copy(&mut cluster, 100);
         cluster.await_that("the copy", |cluster| cluster.status(3, 1).is_some_and(|it| it.has_state))
     };
-    let [calm, repair, long_move] = [time_a_copy(true, 0), time_a_copy(true, 100), time_a_copy(false, 100)];
-    assert!(calm > 15_000 && repair < calm + 15_000, "{calm} and {repair} ms");
-    assert!((2 * calm..3 * calm + 10_000).contains(&long_move), "{calm} and {long_move} ms");
+    let [repair, long_move] = [true, false].map(time_a_copy);
+    assert!((60_000..100_000).contains(&repair), "{repair} ms");
+    assert!((200_000..290_000).contains(&long_move), "{long_move} ms");
 }
 
 /// The leader's appends would bring all that was written during the snapshot in one burst.
