@@ -143,8 +143,6 @@ fn write_log(log: &DiskLog, queue: &Mailbox<LogBatch>, inbox: &StoreInbox) -> Re
 }
 
 fn read_snapshots(queue: &Mailbox<SnapshotJob>, inbox: &StoreInbox) -> ! {
-    // The pace of copies falls only once events have waited. A refusal costs only time.
-    rustix::process::nice(5).ok();
     let mut jobs = Vec::new();
     loop {
         queue.take(&mut jobs, Duration::from_secs(3_600));
