@@ -84,6 +84,8 @@ A leader rewrites those that are under its old key, or in plain text as in forma
 | Queues | `b` | seq | From format 7: the large body of a request that has been put off | with the request |
 | Queues | `a` | seq | From format 6: how many attempts this request has begun, and how many may have arrived | with the request |
 | Queues | `k` | program, key | From format 6: where the request with this key lies | with the request |
+| Queues | `x` | program, seq | From format 7: a request that is [cancelled, but not yet withdrawn](small-requests-large-rows.md) | with that request |
+| Queues | `y` | due time, number | From format 7: a delayed send that is cancelled, but may still have its row | by a chore, with that row |
 | Queues | `w` | seq | The values of secrets that this request's attempts have carried, encrypted | with the request |
 | A period's keys | `k` | digest (16) | Hash of the request, answer | with the period |
 | A period's keys | `f` | digest (16) | Nothing: a tenant that has been deleted used this key | with the period |

@@ -70,4 +70,5 @@ enum Kind {
     ChangeLogAuthors(crate::change_log::Authors),
     UsedKeys(tidewell_model::used_keys::UsedKeys),
     EarlyStamps(format::early_stamps::EarlyStamps),
+    LateCancel(rows::LateCancel),
 }

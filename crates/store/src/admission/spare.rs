@@ -123,6 +123,11 @@ impl Spare {
 }
 
 impl Admission {
+    /// For a step that was made in spare time.
+    pub(crate) fn on_chore(&mut self, cost: Micros) {
+        self.spare.spend(cost);
+    }
+
     /// Whether a chore that may take hours can make a step. All of the lane's shards share one pace.
     pub(crate) fn may_trickle(&self, now: Millis) -> bool {
         self.spare.trickles_at <= 1_000 * now

@@ -75,6 +75,11 @@ impl Reader<'_> {
         bytes.map(|bytes| family.decode(&bytes)).transpose()
     }
 
+    /// Also if its row is malformed.
+    pub fn has<K: KeyPart, R, O>(&self, family: &Family<K, R, O>, key: &K) -> Result<bool> {
+        Ok(self.view.get(family.table, &self.prefix.key(family.tag, key))?.is_some())
+    }
+
     pub fn program(&self, name: &Name) -> Result<Option<Installed>> {
         self.get(&PROGRAMS, name)?.map(|row| Ok(row.after(self.upgrade(name)?))).transpose()
     }

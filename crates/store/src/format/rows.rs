@@ -146,6 +146,12 @@ pub const ATTEMPTS: Family<Seq, Attempts, part::Requests> =
 /// By program and key. From version 6.
 pub const REQUEST_KEYS: Family<(Name, Text), RequestKey, part::Requests> =
     Family::new(Queues, b'k', "key of a request");
+/// By program and seq: the requests that are cancelled, but not yet withdrawn. From version 7.
+pub const LATE_CANCELS: Family<(Name, Seq), LateCancel, part::Requests> =
+    Family::new(Queues, b'x', "cancel of a request");
+/// The timers that are cancelled, but may still have their rows. From version 7.
+pub const DISCARDED_TIMERS: Family<TimerKey, (), part::Timers> =
+    Family::new(Queues, b'y', "cancel of a delayed send");
 /// By a request's seq: the values of secrets that its attempts have carried.
 pub const CARRIED: Family<Seq, Vec<StoredSecret>, part::Secrets> =
     Family::new(Queues, b'w', "record of a request's secrets");
@@ -515,6 +521,17 @@ pub struct Attempts {
 }
 
 impl super::Row for Attempts {}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LateCancel {
+    pub place: RequestKey,
+    /// The seq of its program's first deploy. An earlier request is a removed program's, and goes on.
+    pub since: Seq,
+    /// By a later request with its key.
+    pub is_replaced: bool,
+}
+
+impl super::Row for LateCancel {}
 
 impl super::Row for bytes::Bytes {}
 

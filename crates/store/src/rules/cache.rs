@@ -47,6 +47,8 @@ pub struct Cache {
     pub(super) tallies: Tallies,
     /// It is known that no removed program has timers left.
     pub(super) has_no_orphans: bool,
+    pub(super) has_discarded_timers: Option<bool>,
+    pub(super) has_late_cancels: Option<bool>,
     pub(super) has_removed_programs: Option<bool>,
     /// All unconsumed changes, once they have been needed.
     pub(super) changes: Option<Box<Changes>>,

@@ -41,6 +41,7 @@ use crate::rules::direct::adoption::Move;
 use crate::rules::direct::barrier::Telling;
 use crate::rules::direct::changes::Changes;
 use crate::rules::direct::clearing::Step;
+use crate::rules::direct::expectations::{FoundVersions, KnownVersions};
 use crate::rules::direct::merges::Lags;
 use crate::rules::direct::put_back::Progress;
 use crate::rules::direct::triggers::Firings;
@@ -132,6 +133,7 @@ entry_points! {
     }
     Keys {
         pub fn has_used_key_of(write: &Request) -> Result<bool>;
+        pub(super) fn has_used_key(user: &Text, key: Option<&Text>) -> Result<bool>;
         pub fn keep_refusal(claim: KeyClaim, error: ApiError) -> ApiError;
         pub fn keyed_hashes(secret: &Secret) -> Result<(u64, Vec<u64>)>;
         pub(super) fn claim_of(
@@ -299,6 +301,7 @@ entry_points! {
             rows: std::ops::Range<RequestKey>, is_in_hand: &dyn Fn(RequestKey) -> bool
         ) -> Result<(Vec<crate::Due>, Option<RequestKey>)>;
         pub fn raise_request_floor(floor: RequestKey);
+        pub fn finish_cancels(after: Option<&Name>) -> Result<Option<Name>>;
         pub fn start_requests(
             host: Host, keys: &[RequestKey], led_for: Millis, interrupted: &BTreeSet<RequestKey>
         ) -> Result<Vec<Started>>;
@@ -327,8 +330,9 @@ entry_points! {
         pub fn clear_failure(id: &EventId, remedy: Remedy) -> Result<()>;
         pub fn end_clearing(claim: Option<KeyClaim>, cleared: Cleared) -> Response;
         pub fn commit(
-            commit: Commit, new_claim: &mut Option<KeyClaim>
+            commit: Commit, versions: &[Seq], new_claim: &mut Option<KeyClaim>
         ) -> Result<std::result::Result<Seq, ApiError>>;
+        pub fn look_up_versions(commit: &Commit, known: &KnownVersions) -> Result<FoundVersions>;
         pub fn inject_fault(prefix: Text, mode: LoadFault) -> Result<()>;
         pub fn clear_faults();
         pub fn write_guarded(

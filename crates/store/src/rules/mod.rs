@@ -29,6 +29,7 @@ pub use deletion::{Erasure, being_deleted};
 pub use direct::barrier::{can_stop_a_program, values_are_behind};
 pub use direct::clearing::Step as ClearingStep;
 pub use direct::deploy::no_such_program;
+pub use direct::expectations::{FoundVersions, KnownVersions};
 pub use direct::put_back::Progress;
 pub use edit::{Edit, MAX_WRITTEN_BYTES, Setting, Subject, Yield};
 pub use effects::attempts::SHORT_BACKOFF;
@@ -50,3 +51,6 @@ pub use first_reads::FirstReads;
 pub use room::{Count, CountFor, Growth, Overdraft, most_wave_bytes};
 pub use tenancy::{check_issued, check_tenant, may_be_former};
 pub use values::LoggedWrite;
+
+/// How much an edit reads of the rows that its request only names. That takes a few milliseconds.
+pub const STEP_BYTES: usize = 4 << 20;

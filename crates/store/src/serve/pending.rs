@@ -8,7 +8,9 @@ use tidewell_model::outbox::Policy;
 use tidewell_model::request::Response;
 
 use super::Snapshot;
-use crate::format::rows::{HELD, NextTick, OPEN, PendingRequest, REQUESTS, TICKS, TIMERS, Timer, TimerKey};
+use crate::format::rows::{
+    DISCARDED_TIMERS, HELD, NextTick, OPEN, PendingRequest, REQUESTS, TICKS, TIMERS, Timer, TimerKey,
+};
 use crate::format::{Span, decode, pair_in};
 use crate::problem::Result;
 
@@ -35,7 +37,9 @@ impl Snapshot<'_> {
 
     fn timers_in(&self, span: &Span, limit: u32, date_of: impl Fn(u64) -> UnixMs) -> Result<Page<Pending>> {
         self.page(&TIMERS, span, limit, |key, row| {
-            Ok(pair_in(key).zip(decode(row)).map(
+            let Some(timer_key) = pair_in(key) else { return Ok(None) };
+            let is_cancelled = self.rows.has(&DISCARDED_TIMERS, &timer_key)?;
+            Ok(Some(timer_key).filter(|_| !is_cancelled).zip(decode(row)).map(
                 |((due, number), Timer { sender, key, target, letter, .. })| {
                     let (due, to) = (date_of(due), format!("{target}/{}/{}", letter.program, letter.stream));
                     let what =

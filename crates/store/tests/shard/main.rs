@@ -25,6 +25,7 @@ mod http;
 mod intake;
 mod keys;
 mod known_keys;
+mod large_rows;
 mod layers;
 mod leases;
 mod loads;

@@ -34,6 +34,7 @@ pub struct Disk {
     pub unreadable_later: Option<(usize, &'static str)>,
     pub reads: Cell<usize>,
     pub scans: Cell<usize>,
+    pub read_bytes: Cell<usize>,
     pub writes: usize,
     pub written_bytes: usize,
     /// For the change log.
@@ -56,7 +57,9 @@ impl View for Disk {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
         self.reads.set(self.reads.get() + 1);
         self.check(key)?;
-        self.tables.get(table, key)
+        let row = self.tables.get(table, key)?;
+        self.read_bytes.update(|it| it + row.as_ref().map_or(0, Bytes::len));
+        Ok(row)
     }
 
     fn scan(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<(), ReadError> {
@@ -64,6 +67,7 @@ impl View for Disk {
         self.scans.set(self.scans.get() + 1);
         let mut checked = Ok(());
         self.tables.scan(scan, &mut |key, row| {
+            self.read_bytes.update(|it| it + row.len());
             checked = self.check(key);
             checked.is_ok() && visit(key, row)
         })?;

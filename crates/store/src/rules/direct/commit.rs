@@ -1,14 +1,13 @@
 //! Clients' direct writes.
 
 use tidewell_model::feed::Change;
-use tidewell_model::request::{Commit, Expect};
+use tidewell_model::request::Commit;
 use tidewell_model::{ApiError, Cause, DocId, ErrorCode, Json, Seq};
 
-use super::guarded::miss;
 use super::triggers::Firings;
 use crate::format::rows::DOCS;
 use crate::part;
-use crate::problem::{Problem, Result, absent_if_malformed};
+use crate::problem::{Problem, Result};
 use crate::rules::events::idempotency::KeyClaim;
 use crate::rules::{Edit, Growth};
 
@@ -17,25 +16,27 @@ pub(super) const KEY_ROW_BYTES: i64 = 64;
 
 impl Edit<'_, part::Commits> {
     /// The inner error is a mismatch. It is remembered under the key like a success, so that a late
-    /// copy of the request cannot commit after its client has been told that it did not.
+    /// copy of the request cannot commit after its client has been told that it did not. `versions` are those
+    /// of its first expectations.
     pub fn commit(
         &mut self,
         commit: Commit,
+        versions: &[Seq],
         new_claim: &mut Option<KeyClaim>,
     ) -> Result<std::result::Result<Seq, ApiError>> {
         let claim = KeyClaim::of_commit(&commit);
-        let Commit { expect, writes, user, key, skips_triggers } = commit;
         if let Some(seq) = self.keys().earlier_answer(claim.as_ref())? {
             return Ok(Ok(seq));
         }
         new_claim.clone_from(&claim);
-        for id in expect.iter().map(|(id, _)| id).chain(writes.iter().map(|(id, _)| id)) {
+        for id in commit.expect.iter().map(|(id, _)| id).chain(commit.writes.iter().map(|(id, _)| id)) {
             DocId::writable(id).map_err(Problem::Refused)?;
         }
-        if let Some(message) = self.first_mismatch(&expect, &writes)? {
+        if let Some(message) = self.first_mismatch(&commit, versions)? {
             self.keys().remember_answer(claim, Err(message.clone()));
             return Ok(Err(ApiError::new(ErrorCode::VersionMismatch, message)));
         }
+        let Commit { writes, user, key, skips_triggers, .. } = commit;
         if writes.is_empty() {
             let seq = self.header.seq;
             self.keys().remember_answer(claim, Ok(seq));
@@ -75,36 +76,5 @@ impl Edit<'_, part::Commits> {
             && self.quota().is_short_of_room()?
             && writes.iter().all(|(id, _)| matches!(self.stored.get(&DOCS, id), Ok(None)));
         self.quota().check_room_for(Growth::Answer(if is_all_cost { KEY_ROW_BYTES } else { 0 }))
-    }
-
-    /// A document that is written as it is fires nothing.
-    fn first_to_fire(&mut self, writes: &[(DocId, Option<Json>)]) -> Result<Option<DocId>> {
-        for (id, value) in writes {
-            if !self.triggers().with_triggers(vec![id.clone()])?.is_empty()
-                && absent_if_malformed(self.stored.get(&DOCS, id))?.and_then(|doc| doc.value.ok()) != *value
-            {
-                return Ok(Some(id.clone()));
-            }
-        }
-        Ok(None)
-    }
-
-    fn first_mismatch(
-        &mut self,
-        expect: &[(DocId, Expect)],
-        writes: &[(DocId, Option<Json>)],
-    ) -> Result<Option<String>> {
-        for (id, expected) in expect {
-            if *expected == Expect::NoTrigger
-                && let Some(id) = self.first_to_fire(writes)?
-            {
-                return Ok(Some(format!("writing {id:?} can fire an onChange handler")));
-            }
-            let version = self.stored.get(&DOCS, id)?.map_or(0, |doc| doc.version);
-            if let Some(miss) = miss(*expected, version) {
-                return Ok(Some(format!("the document {id:?} {miss}")));
-            }
-        }
-        Ok(None)
     }
 }

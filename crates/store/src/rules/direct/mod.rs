@@ -1,4 +1,4 @@
-//! What clients change directly: `commit`, `deploy` and `faults`, with the `changes` that they leave and
+//! What clients change directly: `commit` with its `expectations`, `deploy` and `faults`, with the `changes` that they leave and
 //! the `triggers` that they fire. The `barrier` keeps those that skip triggers apart, and `gaps` are where it could not.
 //! `notes` tell whether a first value holds a change, and `merges` whether a change may be of several.
 
@@ -12,6 +12,7 @@ mod confined_triggers;
 pub(super) mod declarations;
 mod deferred;
 pub mod deploy;
+pub mod expectations;
 mod faults;
 mod fingerprints;
 pub(super) mod followed_inputs;

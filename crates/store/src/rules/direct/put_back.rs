@@ -342,7 +342,7 @@ impl Edit<'_, part::Restore> {
         writes.retain(|id, _| stopped_at.as_ref().is_none_or(|last| id <= last));
         let (writes, user) = (Vec::from_iter(writes), Text::default());
         let commit = Commit { expect: Vec::new(), writes, user, key: None, skips_triggers: true };
-        self.commits().commit(commit, &mut None)?.map_err(Problem::Refused)?;
+        self.commits().commit(commit, &[], &mut None)?.map_err(Problem::Refused)?;
         Ok(stopped_at.map(|id| id.as_str().into()))
     }
 }

@@ -13,7 +13,7 @@ use crate::admission::RequestTag;
 use crate::format::rows::RequestKey;
 use crate::known_keys::KeyTime;
 use crate::rules::effects::outbox::Outgoing;
-use crate::rules::{CountFor, LoggedWrite, Overdraft, Unwritten};
+use crate::rules::{CountFor, LoggedWrite, Overdraft, STEP_BYTES, Unwritten};
 
 #[derive(Debug, Default)]
 pub struct Gathered {
@@ -25,6 +25,8 @@ pub struct Gathered {
     pub quota: OfQuota,
     /// That of the idempotency key which it has used.
     pub(in crate::rules) key_time: KeyTime,
+    /// Of the requests that it has looked at, and the timers that it has deleted.
+    pub read_bytes: usize,
     pub finished: Vec<EventStatus>,
     /// See [`crate::Output::needs_referees`].
     pub needs_referees: bool,
@@ -82,6 +84,8 @@ pub struct OfRequests {
     pub dozing: Option<RequestKey>,
     /// Those that it has cancelled.
     pub withdrawn: Vec<RequestKey>,
+    /// It has left cancels to a chore, or found some.
+    pub has_late_cancels: bool,
 }
 
 /// What its checks for room have found.
@@ -97,6 +101,10 @@ pub struct OfQuota {
 }
 
 impl Gathered {
+    pub(in crate::rules) fn has_read_a_step(&self) -> bool {
+        self.read_bytes >= STEP_BYTES
+    }
+
     pub(super) fn clear(&mut self) {
         // Names each field, so that none is left for the next edit.
         let Self {
@@ -107,6 +115,7 @@ impl Gathered {
             requests,
             quota,
             key_time,
+            read_bytes,
             finished,
             needs_referees,
             rollback,
@@ -115,7 +124,7 @@ impl Gathered {
         let Written { values, logged } = written;
         let OfOutbox { outgoing, outgoing_bytes, sent } = outbox;
         (*queue, *requests, *quota, *key_time, *needs_referees, *rollback) = Default::default();
-        (*repeat_feed, *nudge, *outgoing_bytes) = Default::default();
+        (*repeat_feed, *nudge, *outgoing_bytes, *read_bytes) = Default::default();
         if !outgoing.is_empty() {
             outgoing.clear();
         }

@@ -154,7 +154,9 @@ parts! {
         header refereed_from_mut: Option<Seq> = cold.schedule.refereed_from;
         header stopwatch_mut: Option<Stopwatch> = cold.schedule.stopwatch;
         header timers_mut: u64 = cold.schedule.timers;
+        cache has_discarded_timers_mut: Option<bool> = has_discarded_timers;
         cache has_no_orphans_mut: bool = has_no_orphans;
+        gathered read_bytes_mut: usize = read_bytes;
         gathered needs_referees_mut: bool = needs_referees;
     }
     Schedules {
@@ -167,9 +169,12 @@ parts! {
         calls failures, outcomes, programs, queue, quota, secrets;
         header request_floor_mut: UnixMs = cold.http.request_floor;
         header requests_mut: u64 = cold.http.requests;
+        cache has_late_cancels_mut: Option<bool> = has_late_cancels;
+        gathered read_bytes_mut: usize = read_bytes;
         gathered cannot_wait_mut: bool = quota.cannot_wait;
         gathered dozing_request_mut: Option<RequestKey> = requests.dozing;
         gathered first_request_mut: Option<RequestKey> = requests.first;
+        gathered has_late_cancels_mut: bool = requests.has_late_cancels;
         gathered withdrawn_requests_mut: Vec<RequestKey> = requests.withdrawn;
     }
     Secrets {

@@ -113,7 +113,7 @@ impl Edit<'_, part::Timers> {
             .is_within(deadline.delay, start)
             .filter(|&it| cancel.is_within(longest, start) == Some(it));
         if deadline.event == cause.seq || is_in_time == Some(true) {
-            return self.delete_timer(timer_key);
+            return self.discard_timer(timer_key);
         }
         let deadline =
             Some(Deadline { cancel: is_in_time.is_none().then_some(cancel.at_any_time()), ..deadline });

@@ -9,7 +9,7 @@ use super::attempts::longest_wait;
 use crate::format::rows::{PendingRequest, REQUESTS, RequestKey};
 use crate::format::{Span, pair_in};
 use crate::problem::Result;
-use crate::rules::Edit;
+use crate::rules::{Edit, STEP_BYTES};
 use crate::{Due, Host, part};
 
 const STEPS_PER_LOOK: usize = 64;
@@ -67,7 +67,9 @@ impl Edit<'_, part::Requests> {
         if self.header.cold.http.requests == 0 || self.header.is_being_deleted() {
             return Ok(due);
         }
-        let mut found = Vec::new();
+        // That is how a new leader learns of them.
+        self.has_late_cancels()?;
+        let (mut found, mut bytes) = (Vec::new(), 0);
         self.stored.scan(&REQUESTS, &Span::all().from(&rows.start), |key, row| {
             let Some(key) = pair_in(key) else { return Ok(true) };
             if key >= rows.end {
@@ -75,8 +77,10 @@ impl Edit<'_, part::Requests> {
             }
             due.first.get_or_insert(key);
             due.cursor = key;
+            bytes += row.len();
             if is_in_hand(key) {
-                return Ok(true);
+                due.next_in = (bytes >= STEP_BYTES).then_some(0);
+                return Ok(due.next_in.is_none());
             }
             let pending = REQUESTS.decode(row).ok();
             let left = time_left(key, pending.as_ref());
@@ -88,6 +92,7 @@ impl Edit<'_, part::Requests> {
             found.push((Due::new(key, Host::default(), pending.as_ref()), pending.map(|it| it.request.url)));
             Ok(true)
         })?;
+        *self.gathered.read_bytes_mut() += bytes;
         // Whatever is wrong with one is dealt with when it is started.
         let with_host = |(request, url): (Due, Option<MaybeSecret>)| Due {
             host: url.and_then(|url| self.host_of(&url)).unwrap_or_default(),

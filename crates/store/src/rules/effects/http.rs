@@ -18,6 +18,7 @@ use tidewell_model::{Cause, ErrorCode, EventError, EventErrorCode, Leadership, M
 
 use super::attempts::{SHORT_BACKOFF, backoff, longest_wait, was_asked_to_wait};
 use super::streams::Sink;
+use crate::format::encoded_size;
 use crate::format::rows::{ATTEMPTS, Attempts, PendingRequest, REQUESTS, RequestKey};
 use crate::part;
 use crate::problem::{Problem, Result};
@@ -158,6 +159,10 @@ impl Edit<'_, part::Requests> {
             row => row?,
         };
         let Some(pending) = pending else { return Ok(Started::Not) };
+        *self.gathered.read_bytes_mut() += encoded_size(&pending);
+        if self.is_cancelling(&pending.program)? {
+            return Ok(Started::Waits);
+        }
         if was_asked_to_wait(&pending) {
             let now = self.setting.now;
             match key.0.saturating_sub(now.wall) {

@@ -1,6 +1,6 @@
 //! A handler's effects: `timers`, `held_timers`, `cancels`, `stamps`, `old_doubts`, `outbox`, `own_sends`, `deliver` and
 //! `farewells` for sends, and `http`, `due_requests`, `attempts`, `bodies`, `responses`, `streams`, `request_keys` and
-//! `secrets` for requests.
+//! `secrets` for requests. `late_cancels` is for both.
 
 pub mod attempts;
 mod bodies;
@@ -11,6 +11,7 @@ pub mod due_requests;
 mod farewells;
 mod held_timers;
 pub mod http;
+mod late_cancels;
 pub mod outbox;
 pub mod own_sends;
 mod request_keys;

@@ -1,10 +1,10 @@
 //! Cancelling requests: by their keys for programs, and by their ids for operators. One that awaits a reply gets an error.
 
 use tidewell_model::event::EventId;
-use tidewell_model::{EventError, EventErrorCode, Name, Seq, Text, mark};
+use tidewell_model::{EventError, EventErrorCode, Name, Seq, Text, limits, mark};
 
-use crate::format::rows::{PendingRequest, REQUEST_KEYS, REQUESTS, RequestKey};
-use crate::format::{Span, pair_in};
+use crate::format::rows::{LateCancel, PendingRequest, REQUEST_KEYS, REQUESTS, RequestKey};
+use crate::format::{Span, encoded_size, pair_in};
 use crate::part;
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
@@ -15,11 +15,7 @@ impl Edit<'_, part::Requests> {
         let Some(key) = &pending.request.policy().key else { return Ok(()) };
         let name = (pending.program.clone(), key.clone());
         if pending.attempt == 1 {
-            self.cancel_keyed(
-                &pending.program,
-                key,
-                "a later request with its key has replaced the request",
-            )?;
+            self.cancel_keyed(&pending.program, key, true)?;
         } else if absent_if_malformed(self.get(&REQUEST_KEYS, &name))?.is_some() {
             return Ok(());
         }
@@ -43,24 +39,44 @@ impl Edit<'_, part::Requests> {
     }
 
     pub(in crate::rules) fn cancel_by_key(&mut self, program: &Name, key: &Text) -> Result<()> {
-        self.cancel_keyed(program, key, "the program cancelled the request")
+        self.cancel_keyed(program, key, false)
     }
 
-    fn cancel_keyed(&mut self, program: &Name, key: &Text, message: &str) -> Result<()> {
+    fn cancel_keyed(&mut self, program: &Name, key: &Text, is_replaced: bool) -> Result<()> {
         if self.header.cold.http.requests == 0 {
             return Ok(());
         }
         let name = (program.clone(), key.clone());
         let Some(place) = absent_if_malformed(self.get(&REQUEST_KEYS, &name))? else { return Ok(()) };
         self.delete(&REQUEST_KEYS, &name);
-        // A removed program's requests go on, whatever its successor does.
-        if let Some(pending) = absent_if_malformed(self.get(&REQUESTS, &place))?
-            && !self.is_orphan(place, &pending)?
-        {
-            mark!("a program cancels a request");
-            self.withdraw(place, pending, EventError::new(EventErrorCode::Cancelled, message))?;
+        let since = match self.program(program) {
+            Err(Problem::Malformed(_)) => 0,
+            row => row?.map_or(Seq::MAX, |row| row.since),
+        };
+        let cancel = LateCancel { place, since, is_replaced };
+        if self.must_leave_cancels() || self.is_cancelling(program)? {
+            self.cancel_later(program, cancel);
+            return Ok(());
         }
-        Ok(())
+        self.carry_out_cancel(cancel)?;
+        // Before version 7 nothing else bounds the replies.
+        self.check_size(limits::EDIT_BYTES)
+    }
+
+    pub(super) fn carry_out_cancel(
+        &mut self,
+        LateCancel { place, since, is_replaced }: LateCancel,
+    ) -> Result<()> {
+        let pending = absent_if_malformed(self.get(&REQUESTS, &place))?;
+        *self.gathered.read_bytes_mut() += encoded_size(&pending);
+        // A removed program's requests go on, whatever its successor does.
+        let Some(pending) = pending.filter(|it| since <= it.queued_at.max(place.1)) else { return Ok(()) };
+        mark!("a program cancels a request");
+        let message = match is_replaced {
+            true => "a later request with its key has replaced the request",
+            false => "the program cancelled the request",
+        };
+        self.withdraw(place, pending, EventError::new(EventErrorCode::Cancelled, message))
     }
 
     pub(in crate::rules) fn cancel_request(&mut self, id: &EventId) -> Result<Seq> {

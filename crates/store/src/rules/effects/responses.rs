@@ -26,7 +26,7 @@ pub enum Ending {
     /// The row is gone, or has moved.
     Settled,
     StillDue,
-    /// Nothing is recorded before the last part of the answer has been handled.
+    /// Nothing is recorded before the last part of the answer has been handled, or its program's cancels are through.
     Waits,
 }
 
@@ -43,6 +43,9 @@ impl Edit<'_, part::Requests> {
             pending => pending?.filter(|_| !self.header.is_being_deleted()),
         };
         let Some(pending) = pending else { return Ok(Ending::Settled) };
+        if self.is_cancelling(&pending.program)? {
+            return Ok(Ending::Waits);
+        }
         if let (Some(sink), HttpResult::Response { body: HttpBody::Streamed, .. }) = (sink, result) {
             if let Some(error) = sink.failure() {
                 return self.fail_request(key, pending, error).map(settled);

@@ -19,12 +19,12 @@ use crate::format::rows::{
     DUE_TIMERS, Deadline, DueTimer, HELD, NamedTimer, ORPHANS, Orphans, TIMER_KEYS, TIMERS, Timer, TimerKey,
     timer_name,
 };
-use crate::format::{Span, decode, name_in, number_in, pair_in};
+use crate::format::{Span, decode, encoded_size, name_in, number_in, pair_in};
 use crate::part;
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
-/// How many timers a program's removal deletes. Any others follow, and none of them fires meanwhile.
+/// How many timers a program's removal deletes, if they are small. Any others follow, and none of them fires meanwhile.
 const CANCELLED_AT_ONCE: usize = 50_000;
 /// A timer takes one from a tick's budget, and another for each of this many bytes.
 pub const BYTES_PER_STEP: usize = 4_096;
@@ -93,12 +93,18 @@ impl Edit<'_, part::Timers> {
                 Ok(*budget > 0)
             },
         )?;
+        let read_before = self.gathered.read_bytes;
         for (name, timer_key) in found {
             if timer_key.is_none_or(|(_, number)| number <= orphans.last_timer) {
                 self.delete_scanned(&TIMER_KEYS, &name);
                 timer_key.map_or(Ok(()), |timer_key| self.delete_timer(timer_key))?;
             }
+            if self.gathered.has_read_a_step() {
+                orphans.cursor = Some(name);
+                break;
+            }
         }
+        *budget = budget.saturating_sub((self.gathered.read_bytes - read_before) / BYTES_PER_STEP);
         if orphans.cursor.is_some() {
             self.put(&ORPHANS, program, &orphans);
             *self.cache.has_no_orphans_mut() = false;
@@ -115,7 +121,7 @@ impl Edit<'_, part::Timers> {
         due
     }
 
-    fn look_at_timers_by(&mut self, time: UnixMs) {
+    pub(super) fn look_at_timers_by(&mut self, time: UnixMs) {
         *self.header.next_timer_mut() =
             Some(self.header.cold.schedule.next_timer.map_or(time, |next| next.min(time)));
     }
@@ -129,6 +135,9 @@ impl Edit<'_, part::Timers> {
         let gone =
             || Problem::not_found("the space has no such timer: it may have fallen due, or got a new date");
         let timer = self.stored.get(&TIMERS, &timer_key)?.ok_or_else(gone)?;
+        if self.is_discarded(timer_key)? {
+            return Err(gone());
+        }
         self.take_name(timer_key, &timer)?;
         self.delete_timer(timer_key)?;
         if !self.is_orphaned(&timer)? {
@@ -141,8 +150,9 @@ impl Edit<'_, part::Timers> {
 
     pub(super) fn delete_timer(&mut self, timer_key: TimerKey) -> Result<()> {
         // A malformed timer leaves its key behind when it goes, and one that is due goes with its marker.
-        let exists = absent_if_malformed(self.get(&TIMERS, &timer_key).map(|row| Some(row.is_some())))?;
-        if exists != Some(false) {
+        let row = absent_if_malformed(self.get(&TIMERS, &timer_key).map(Some))?;
+        *self.gathered.read_bytes_mut() += encoded_size(&row);
+        if !matches!(row, Some(None)) {
             self.delete(&TIMERS, &timer_key);
             self.count_deleted_timer();
         }
@@ -156,7 +166,7 @@ impl Edit<'_, part::Timers> {
         }
     }
 
-    /// Fires the timers that are due, and deletes those of removed programs, as far as `budget` goes. Returns until when
+    /// Fires the timers that are due, and deletes those that are cancelled or of removed programs, as far as `budget` goes. Returns until when
     /// the next must wait, if its date has come but it can still be cancelled.
     pub fn fire_timers(&mut self, now: UnixMs, budget: &mut usize) -> Result<Option<UnixMs>> {
         let mut waits_until = None;
@@ -176,6 +186,7 @@ impl Edit<'_, part::Timers> {
             *self.header.next_timer_mut() = next.filter(|&at| at < HELD);
             self.take_up(due, self.setting.now.wall)?;
         }
+        self.delete_discarded_timers(budget)?;
         self.delete_all_orphans(budget).map(|()| waits_until)
     }
 
@@ -223,7 +234,11 @@ impl Edit<'_, part::Timers> {
                 self.outcomes().report_loss(TIMERS.kind)?;
                 continue;
             };
-            taken.push(timer);
+            if self.is_discarded(timer.0)? {
+                self.count_deleted_timer();
+            } else {
+                taken.push(timer);
+            }
         }
         Ok(taken)
     }

@@ -137,11 +137,16 @@ impl<P> Edit<'_, P> {
 
 impl Edit<'_, part::Keys> {
     pub fn has_used_key_of(&mut self, write: &Request) -> Result<bool> {
-        let (Request::Commit(Commit { user, key: Some(key), .. })
-        | Request::Guarded(_, Guard { user, key: Some(key), .. })) = write
+        let (Request::Commit(Commit { user, key, .. }) | Request::Guarded(_, Guard { user, key, .. })) =
+            write
         else {
             return Ok(false);
         };
+        self.has_used_key(user, key.as_ref())
+    }
+
+    pub(in crate::rules) fn has_used_key(&mut self, user: &Text, key: Option<&Text>) -> Result<bool> {
+        let Some(key) = key else { return Ok(false) };
         Ok(self.earlier_use(&KeyClaim::with_fingerprint(user, key, 0))?.is_some())
     }
 

@@ -10,8 +10,8 @@ use tidewell_model::{Name, mark};
 
 use super::accounts::Accounts;
 use crate::format::rows::{
-    ATTEMPTS, CHANGES, DEFERRED_CHANGES, DEFERRED_TRIGGERS, DEFERRED_TURNS, LOGS, OUTBOX, REQUEST_BODIES,
-    REQUEST_KEYS, REQUESTS, SIZE, Size,
+    ATTEMPTS, CHANGES, DEFERRED_CHANGES, DEFERRED_TRIGGERS, DEFERRED_TURNS, LATE_CANCELS, LOGS, OUTBOX,
+    REQUEST_BODIES, REQUEST_KEYS, REQUESTS, SIZE, Size,
 };
 use crate::format::usage::is_usage;
 use crate::format::{successor, tables_of};
@@ -67,6 +67,7 @@ impl Count {
             REQUEST_BODIES.place(),
             ATTEMPTS.place(),
             REQUEST_KEYS.place(),
+            LATE_CANCELS.place(),
         ]) {
             self.found.outbox += bytes;
         }

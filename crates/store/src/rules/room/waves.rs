@@ -1,7 +1,7 @@
 //! What a wave adds to its space. That takes a read of each row that it replaces, so it is measured only near the limits.
 
 use tidewell_model::wave::{DerivedUpdate, GraphNode, Input, Verdict, Wave, growth_of_value, value_bytes};
-use tidewell_model::{DocId, Json, Millis, mark};
+use tidewell_model::{DocId, Json, Millis, limits, mark};
 
 use super::{BOOKKEEPING_BYTES, Growth, Lack};
 use crate::format::encoded_size;
@@ -13,6 +13,8 @@ use crate::rules::direct::triggers::Firings;
 
 /// A wave that adds less never waits for a count.
 const NOTABLE_BYTES: i64 = 64 << 10;
+/// Once runs have freed more than they can add, no further row is read to find out how much.
+const MOST_FREED: i64 = (limits::RUN_OUTPUT_BYTES + limits::TRIGGER_BYTES) as i64;
 const REOPEN_EVERY: Millis = 1_000;
 
 impl Edit<'_, part::Quota> {
@@ -76,7 +78,7 @@ impl Edit<'_, part::Quota> {
     /// What cannot be read counts as large, so that it can be replaced.
     fn stored_bytes(&self, id: &DocId) -> Option<usize> {
         let found = self.stored.value_or_row(id);
-        found.map_or(Some(tidewell_model::limits::DOC_BYTES), |row| row.map(|row| value_bytes(&row.value)))
+        found.map_or(Some(limits::DOC_BYTES), |row| row.map(|row| value_bytes(&row.value)))
     }
 
     /// Of those whose place in the wave `counts`: what they add, and the size of the events that go.
@@ -84,7 +86,8 @@ impl Edit<'_, part::Quota> {
         let (mut bytes, mut events) = (0, 0);
         for write in wave.writes.iter().filter(|write| counts(write.last_run())) {
             let row = |value: Option<usize>| value.map_or(0, |value| (write.id.len() + value) as i64);
-            bytes += row(write.value.as_ref().map(Json::byte_len)) - row(self.stored_bytes(&write.id));
+            let old = (bytes > -MOST_FREED).then(|| self.stored_bytes(&write.id)).flatten();
+            bytes += row(write.value.as_ref().map(Json::byte_len)) - row(old);
         }
         for (_, run) in wave.handled.iter().enumerate().filter(|(at, _)| counts(*at)) {
             bytes += (encoded_size(&run.effects) + value_bytes(&run.outcome)) as i64;

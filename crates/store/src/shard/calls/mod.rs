@@ -13,6 +13,7 @@ use tidewell_model::settings::Topic;
 use tidewell_model::version::SIXTH;
 use tidewell_model::{ApiError, ErrorCode, Millis, Name, Seq, SpaceHash, Text, mark};
 
+use super::waiting::Reason;
 use super::{Shard, report};
 use crate::context::Asker;
 use crate::format::encoded_size;
@@ -116,12 +117,16 @@ impl Shard {
         }
         match request {
             Request::Commit(commit) => {
+                let Some(versions) = self.versions_for(call.context, call.space, &commit)? else {
+                    let held = (call.asker, call.space.clone(), Request::Commit(commit));
+                    return self.hold(call.context, Reason::Lookup, held).map(|()| None);
+                };
                 self.waiting.turns.charge(call.space, &commit);
                 let (before, mut bears) = (self.header(call.context, call.space)?.seq, false);
                 let fires = !commit.skips_triggers;
                 let seq = self.write_under_key(call, |edit, claim| {
                     bears = fires && edit.followed().bears_on_followed_values(&commit.writes)?;
-                    edit.commits().commit(commit, claim)
+                    edit.commits().commit(commit, &versions, claim)
                 })?;
                 if fires {
                     self.await_followed_values(call.context, call.space, before, bears);

@@ -7,6 +7,7 @@
 //! loses nothing: the request keeps its rank and its answer, and the edit is tried again.
 
 mod answers;
+mod cancels;
 mod invariants;
 mod limits;
 mod lines;
@@ -20,6 +21,7 @@ use tidewell_model::event::EventStatus;
 use tidewell_model::{Millis, Name, Now, UnixMs};
 
 use self::answers::Unstored;
+use self::cancels::Cancelling;
 use self::limits::Limits;
 use self::lines::{Lines, Ticket};
 use self::windows::Windows;
@@ -49,6 +51,9 @@ pub struct Outbound {
     paused_until: Millis,
     /// The attempts that were under way when the shard split. They count as failed, as after a takeover.
     pub interrupted: Attempts,
+    pub cancelling: Cancelling,
+    /// By all edits so far.
+    pub read_bytes: u64,
 }
 
 pub type Attempts = BTreeMap<Name, BTreeSet<RequestKey>>;
@@ -104,6 +109,8 @@ impl Outbound {
             retries,
             paused_until,
             interrupted,
+            cancelling: Cancelling::default(),
+            read_bytes: 0,
         }
     }
 
@@ -262,7 +269,8 @@ impl Outbound {
 
     /// One with a request that is in flight, or waits for nothing but a place or an edit.
     pub fn any_busy(&self) -> Option<&Name> {
-        self.lines.any_space().or(self.retries.first().map(|(_, space, _)| space)).or(self.any_in_flight())
+        let to_edit = self.retries.first().map(|(_, space, _)| space).or(self.cancelling.any());
+        self.lines.any_space().or(to_edit).or(self.any_in_flight())
     }
 
     fn any_in_flight(&self) -> Option<&Name> {
@@ -283,6 +291,7 @@ impl Outbound {
 
     pub fn has_deadline_within(&self, now: Now, span: Millis) -> bool {
         self.limits.next_look().is_some_and(|(at, _)| at <= self.pace(now) + span && !self.has_fake_time)
+            || self.cancelling.any().is_some()
             || self.retries.first().is_some_and(|(at, ..)| *at <= now.mono + span)
             || self.agenda.iter().next().is_some_and(|(at, _)| *at <= now.mono + span)
     }

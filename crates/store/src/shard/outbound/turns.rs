@@ -14,6 +14,8 @@ use crate::{Context, Due, Host, HttpOrder, HttpResult};
 const TURNS_PER_TICK: usize = 64;
 /// A request that is put off or given up is written anew, and takes no place.
 pub(super) const WRITTEN_PER_TICK: u64 = 1 << 20;
+/// To find requests, and as much again to start them.
+const READ_PER_TICK: u64 = 2 << 20;
 
 impl Outbound {
     fn next_through_limit(&mut self, now: Now) -> Option<(Name, RequestKey)> {
@@ -58,12 +60,15 @@ impl Shard {
     }
 
     pub(in crate::shard) fn start_http(&mut self, context: &mut Context<'_>) {
+        self.finish_cancels(context);
         self.retry_edits(context);
         if context.now.mono < self.outbound.paused_until {
             return;
         }
+        let read_until = self.outbound.read_bytes + READ_PER_TICK;
         for _ in 0..TURNS_PER_TICK {
-            let Some(space) = self.outbound.agenda.first_due(context.now.mono) else { break };
+            let due = self.outbound.agenda.first_due(context.now.mono);
+            let Some(space) = due.filter(|_| self.outbound.read_bytes < read_until) else { break };
             self.look_for_requests(context, &space);
         }
         self.start_turns(context, TURNS_PER_TICK);
@@ -71,9 +76,13 @@ impl Shard {
 
     pub(super) fn start_turns(&mut self, context: &mut Context<'_>, most: usize) {
         self.outbound.let_through_limits(context.now);
-        let full_at = self.written_bytes + WRITTEN_PER_TICK;
+        let (full_at, read_until) =
+            (self.written_bytes + WRITTEN_PER_TICK, self.outbound.read_bytes + READ_PER_TICK);
         for _ in 0..most {
-            if self.written_bytes >= full_at || context.ration().is_overdrawn() {
+            if self.written_bytes >= full_at
+                || self.outbound.read_bytes >= read_until
+                || context.ration().is_overdrawn()
+            {
                 break;
             }
             let Some((space, host, turn)) = self.outbound.lines.next_turn(context.now.mono) else { break };

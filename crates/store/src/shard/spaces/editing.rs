@@ -104,7 +104,8 @@ impl Shard {
     ) -> Result<bool> {
         let (now, beginnings, ration) = (context.now, self.standing.beginnings(), context.ration());
         let (age, led_since) = (self.age(now), self.led_since(now));
-        let is_watched = self.channels.turn_to(space, &mut self.spaces.residents[place].watchers);
+        let is_watched = self.channels.turn_to(space, &mut self.spaces.residents[place].watchers)
+            || self.waiting.lookups.follow(space);
         let (may_have_own_rows, trims) = self.drain.for_an_edit_of(space);
         let setting = Setting {
             now,
@@ -178,6 +179,10 @@ impl Shard {
         if let Some(key) = gathered.requests.first {
             self.outbound.on_queued(space, key);
         }
+        self.outbound.read_bytes += gathered.read_bytes as u64;
+        if gathered.requests.has_late_cancels {
+            self.outbound.cancelling.add(space);
+        }
         if let Some(ticket) = gathered.queue.applicant {
             context.admission.on_verdict(space, ticket, has_succeeded);
         }
@@ -219,6 +224,7 @@ impl Shard {
             let (out, items) = (&mut context.out.immediate, gathered.holder.items.drain(..));
             resident.feed.push(out, space, holder, before.seq, items, (committed, gathered.holder.nudge));
         }
+        self.waiting.lookups.on_edit(space, [before, header], &gathered.written.values);
         self.channels.push(space, header, &gathered.written.values, context.now.mono, held);
         held.extend(gathered.rollback.take().map(|evidence| Action::ReportRollback(space.clone(), evidence)));
 

@@ -242,6 +242,7 @@ impl Shard {
     /// For a space that has been closed to writes: none of those that wait may reach what it becomes.
     pub(in crate::shard) fn end_line(&mut self, context: &mut Context<'_>, space: &Name) {
         self.stop_pacing(context, space);
+        self.stop_looking_up(context, space);
         while self.waiting.alternation.first(space).is_some() {
             self.serve_first(context, space);
         }

@@ -3,6 +3,7 @@
 mod alternation;
 mod cuts;
 mod index_credit;
+mod lookups;
 mod pacing;
 mod turns;
 mod write_barrier;
@@ -14,8 +15,10 @@ use tidewell_model::{Name, mark};
 
 use self::alternation::Alternation;
 use self::cuts::CutHold;
+use self::lookups::Lookups;
 use self::pacing::Pacing;
 use self::turns::Turns;
+pub(super) use self::write_barrier::Reason;
 use self::write_barrier::WriteBarrier;
 use super::Shard;
 use crate::context::Asker;
@@ -28,6 +31,7 @@ pub(super) struct WaitingWrites {
     pub turns: Turns,
     alternation: Alternation,
     pacing: Pacing,
+    pub lookups: Lookups,
     /// The writes that come now have waited in a line, and must not join it again.
     is_serving_a_line: bool,
     holds: CutHold,
@@ -35,7 +39,10 @@ pub(super) struct WaitingWrites {
 
 impl WaitingWrites {
     pub fn any_may_lapse(&self) -> bool {
-        self.alternation.any_waits() || self.pacing.any_may_lapse() || self.turns.any_may_lapse()
+        self.alternation.any_waits()
+            || self.pacing.any_may_lapse()
+            || self.turns.any_may_lapse()
+            || !self.lookups.is_empty()
     }
 
     pub fn skipping_is_next(&self, space: &Name) -> bool {
@@ -87,5 +94,6 @@ impl Shard {
         self.end_lapsed_pacing(context);
         self.move_lapsed_lines(context);
         self.end_lapsed_hold(context);
+        self.go_on_looking_up(context);
     }
 }

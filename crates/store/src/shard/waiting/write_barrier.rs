@@ -30,6 +30,8 @@ pub enum Reason {
     Alternation,
     /// They must take in the last change.
     Pacing,
+    /// The versions that it expects are being read.
+    Lookup,
 }
 
 pub type HeldWrite = (Asker, Name, Request);
@@ -45,11 +47,11 @@ struct HeldWrites {
 pub struct WriteBarrier {
     held: BTreeMap<(Reason, Name), HeldWrites>,
     /// By reason.
-    bytes: [usize; 4],
+    bytes: [usize; 5],
 }
 
 fn too_many_writes() -> Problem {
-    let message = "too many writes are waiting for the space's handlers or indexes, or for a backup to begin";
+    let message = "too many writes are waiting for the space's handlers, indexes or documents, or for a backup to begin";
     Problem::overloaded(message)
 }
 
@@ -73,6 +75,10 @@ impl WriteBarrier {
         is_free: impl Fn(&Request) -> bool,
     ) -> Vec<HeldWrite> {
         self.take_some(reason, space, is_free, usize::MAX)
+    }
+
+    pub fn first(&self, reason: Reason, space: &Name) -> Option<&Request> {
+        Some(&self.held.get(&(reason, space.clone()))?.writes.first()?.1)
     }
 
     pub fn take_first(&mut self, reason: Reason, space: &Name) -> Option<HeldWrite> {
@@ -159,6 +165,7 @@ impl Shard {
             }
             (Reason::Alternation, write) => self.join_line(context, write)?,
             (Reason::Pacing, commit) => self.pace(context.now.mono, commit)?,
+            (Reason::Lookup, commit) => self.await_lookup(context.now.mono, commit)?,
         }
         Ok(())
     }
@@ -192,6 +199,7 @@ impl Shard {
             Reason::Turn => self.waiting.turns.deadline(space),
             Reason::Alternation => self.waiting.alternation.deadline(space),
             Reason::Pacing => self.waiting.pacing.deadline(space),
+            Reason::Lookup => self.waiting.lookups.deadline(space),
         }
     }
 
