@@ -149,3 +149,11 @@ A reader who had written none of them compared each with its original.
 |---|---|
 | `a_racing_clock_beside_a_dead_machine_…` | It could pass with every cancel too late to be judged, and then allowed a timer that never fires. Each space now has a second timer that nobody cancels, which must fire, and not early. A cancel that was surely late must lose. Neither demand depends on how fast the machine is. |
 | `a_link_that_stays_slow_commits` | The write must commit within the five seconds that a gateway waits. |
+
+## Changed with the limits of 0.7.0
+
+A reader who had written none of them compared each with its original.
+
+| Test | Verdict |
+|---|---|
+| The checker of effects, and `sim --timers` | **Weaker about listings, and stricter about losses,** [as the mechanism is](cancels-in-doubt.md). A send may now be listed if its cancel is up to a second late by the stamps while a store's clock was wrong. A cancel that is late by its stamps may no longer count in silence. |
