@@ -44,6 +44,7 @@ A leader rewrites those that are under its old key, or in plain text as in forma
 | Data | `o` | program, length of a trigger's prefix, id | The event ids of a value's gaps that can still be delivered, oldest first | when the last is handled or dismissed, or once the trigger is told of a later change |
 | Data | `a` | id | The seq of its last write. Writes are noted only while a first value that its own program follows is awaited: from its deploy on, or in format 4 once the holder's record of 4 MiB of ids is full. | by a sweep, after the first wave that needs none |
 | Data | `Y` | program | The seq of its last deploy or removal, while writes are noted. From format 5. | by that sweep |
+| Data | `N` | program, prefix | The seq before the deploy of a trigger whose values were behind. From format 7. | by the wave that leaves the followed values current |
 | Data | `B` | id | The seq of the deploy of such a first value. From format 5. | once the value is stored, or by that sweep |
 | Data | `b` | | Lists that only format 3 kept. Nothing reads them. | by a sweep, as soon as their space has a leader |
 | Data | `j` | none | The triggers that a deploy has added, and those that it replaced, while the values that it was the first to follow catch up with commits that skipped triggers | by the wave in which they have caught up |

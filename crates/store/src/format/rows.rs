@@ -37,6 +37,9 @@ pub const NOTES: Family<DocId, Seq, part::Followed> = Family::new(Data, b'a', "n
 pub const NOTED_DEPLOYS: Family<Name, Seq, part::Followed> = Family::new(Data, b'Y', "note of a deploy");
 /// The deploy of each value that its own program follows, until that value is first stored. From version 5.
 pub const BIRTHS: Family<DocId, Seq, part::Followed> = Family::new(Data, b'B', "note of a new value");
+/// By program and prefix: the seq before the deploy of a trigger whose values may have been behind. From version 7.
+pub const NEW_TRIGGERS: Family<(Name, Text), Seq, part::Followed> =
+    Family::new(Data, b'N', "note of a new trigger");
 /// Only format 3 wrote these. They are swept with the notes.
 pub const RETIRED_LISTS: Family<Seq, Vec<(DocId, DocId)>, part::Followed> =
     Family::new(Data, b'b', "list of current values");

@@ -43,6 +43,7 @@ use crate::rules::direct::changes::Changes;
 use crate::rules::direct::clearing::Step;
 use crate::rules::direct::expectations::{FoundVersions, KnownVersions};
 use crate::rules::direct::merges::Lags;
+use crate::rules::direct::notes::LazySearch;
 use crate::rules::direct::put_back::Progress;
 use crate::rules::direct::triggers::Firings;
 use crate::rules::effects::due_requests::DueRequests;
@@ -412,6 +413,10 @@ entry_points! {
         pub(super) fn lags_of(wave: &Wave) -> Lags;
         pub(super) fn is_merged(id: &DocId, lags: &Lags) -> Result<bool>;
         pub(super) fn remember_lags(wave: &Wave, lags: &mut Lags) -> Result<()>;
+        pub(super) fn note_new_triggers(name: &Name, old: Option<&Manifest>, new: &Manifest);
+        pub(super) fn keep_earlier_triggers(
+            id: &DocId, triggers: &mut Vec<(Text, Name)>, search: &mut LazySearch<'_>
+        ) -> Result<()>;
         pub(super) fn note_write(id: &DocId, seq: Seq);
         pub(super) fn note_deploy(name: &Name, old: Option<&Manifest>, new: Option<&Manifest>);
         pub(super) fn start_or_stop_notes(wave: &Wave) -> Result<()>;

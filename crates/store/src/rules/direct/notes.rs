@@ -19,7 +19,7 @@ use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
 /// A search through the graph as a wave leaves it.
-struct Search<'w> {
+pub(super) struct Search<'w> {
     wave: &'w Wave,
     written: BTreeSet<&'w str>,
     updates: BTreeMap<&'w DocId, &'w DerivedUpdate>,
@@ -40,8 +40,24 @@ impl<'w> Search<'w> {
     }
 }
 
+/// A thorough one, which most waves never begin.
+pub(in crate::rules) struct LazySearch<'w> {
+    pub(super) wave: &'w Wave,
+    begun: Option<Search<'w>>,
+}
+
+impl<'w> LazySearch<'w> {
+    pub(super) fn new(wave: &'w Wave) -> Self {
+        Self { wave, begun: None }
+    }
+
+    pub(super) fn get(&mut self) -> &mut Search<'w> {
+        self.begun.get_or_insert_with(|| Search::new(self.wave, true))
+    }
+}
+
 impl Edit<'_, part::Followed> {
-    fn takes_notes(&self) -> bool {
+    pub(super) fn takes_notes(&self) -> bool {
         self.header.cold.expiry.notes == Notes::Taken
     }
 
@@ -79,7 +95,9 @@ impl Edit<'_, part::Followed> {
     }
 
     pub(in crate::rules) fn start_or_stop_notes(&mut self, wave: &Wave) -> Result<()> {
-        if self.takes_notes() && self.leaves_a_first_value(wave)? || wave.needs_notes {
+        if self.takes_notes() && (self.leaves_a_first_value(wave)? | self.leaves_a_new_trigger(wave)?)
+            || wave.needs_notes
+        {
             *self.header.notes_mut() = Notes::Taken;
         } else if self.takes_notes() {
             *self.header.notes_mut() = Notes::Spent;
@@ -114,13 +132,13 @@ impl Edit<'_, part::Followed> {
         &mut self,
         wave: &'w Wave,
     ) -> Result<Option<BTreeSet<&'w DocId>>> {
-        let (mut initial, mut search) = (BTreeSet::new(), None);
+        let (mut initial, mut search) = (BTreeSet::new(), LazySearch::new(wave));
         for update in &wave.derived {
             let DerivedUpdate::Set { id, value: Some(_), is_initial, .. } = update else { continue };
             if *is_initial {
                 initial.insert(id);
             } else if let Some(since) = self.birth_of(id)? {
-                match self.write_behind(id, since, search.get_or_insert_with(|| Search::new(wave, true))) {
+                match self.write_behind(id, since, search.get()) {
                     Ok(None) => _ = initial.insert(id),
                     Ok(Some(_)) | Err(Problem::Malformed(_)) => {}
                     Err(problem) => return Err(problem),
@@ -161,7 +179,12 @@ impl Edit<'_, part::Followed> {
     }
 
     /// Some write after `since` to what a value rests on. The wave's own count as made at the seq that it has seen.
-    fn write_behind(&self, id: &DocId, since: Seq, search: &mut Search<'_>) -> Result<Option<Seq>> {
+    pub(super) fn write_behind(
+        &self,
+        id: &DocId,
+        since: Seq,
+        search: &mut Search<'_>,
+    ) -> Result<Option<Seq>> {
         let Search { wave, written: own, unchanged, .. } = &*search;
         let (mut next, mut seen) = (vec![(id.clone(), since)], BTreeSet::new());
         while let Some(value) = next.pop() {

@@ -152,6 +152,15 @@ impl Edit<'_, part::Programs> {
             // Before any use ends, so that code which passes from one program to another is never without a user.
             new.map_or(Ok(()), |new| self.count_code_use(new.code, &new.manifest, 1))?;
         }
+        for replacement in &all {
+            if let [old, Some(new)] = replacement.programs() {
+                self.followed().note_new_triggers(
+                    &replacement.name,
+                    old.map(|old| &old.manifest),
+                    &new.manifest,
+                );
+            }
+        }
         let seq =
             self.change_programs(false, follows_values(&old) || follows_values(&new), |edit, seq| {
                 all.into_iter().map(|it| edit.write_replacement(it, seq)).collect()

@@ -18,6 +18,7 @@ use super::barrier::Telling;
 use super::deferred::Debt;
 use super::followers::Followers;
 use super::merges::Lags;
+use super::notes::LazySearch;
 use crate::format::Span;
 use crate::format::rows::{PROGRAMS, Stamp, ValueChange, values_of};
 use crate::part;
@@ -239,6 +240,7 @@ impl Edit<'_, part::Triggers> {
         }
         let barrier = self.barrier_of(wave);
         let Some(initial) = self.followed().initial_values(wave)? else { return Ok(Some(Verdict::Conflict)) };
+        let search = &mut LazySearch::new(wave);
         for (at, update) in (0..).zip(&wave.derived) {
             let Some((id, value, hops)) = update.written() else { continue };
             if !self.is_followed(id)? {
@@ -265,6 +267,8 @@ impl Edit<'_, part::Triggers> {
             if telling == Telling::Gap {
                 (firing.change.failure, firing.change.is_gap) =
                     (Some(EventError::new(EventErrorCode::LoadFailed, GAP)), true);
+            } else {
+                self.followed().keep_earlier_triggers(id, &mut firing.triggers, search)?;
             }
             // Only triggers that were installed since it was stored can make its `before` too much.
             let space = self.space();

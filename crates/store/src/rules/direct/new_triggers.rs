@@ -1,0 +1,83 @@
+//! A derived value is stored some time after the change that it follows from, and a trigger may be deployed in between. That
+//! trigger hears of the value only if something that it rests on has changed since, which the [notes](super::notes) tell.
+//! Nothing waits for this. From version 7.
+
+use std::collections::BTreeSet;
+
+use tidewell_model::program::Manifest;
+use tidewell_model::version::SEVENTH;
+use tidewell_model::wave::Wave;
+use tidewell_model::{DocId, Name, Text, mark};
+
+use super::notes::LazySearch;
+use crate::format::rows::NEW_TRIGGERS;
+use crate::format::{Notes, Span};
+use crate::part;
+use crate::problem::{Problem, Result, absent_if_malformed};
+use crate::rules::Edit;
+
+impl Edit<'_, part::Followed> {
+    /// Comes before the deploy has its seq, since its own code may change a value.
+    pub(in crate::rules) fn note_new_triggers(
+        &mut self,
+        name: &Name,
+        old: Option<&Manifest>,
+        new: &Manifest,
+    ) {
+        if self.header.derived_values_are_current()
+            || self.header.cold.life.restoring.is_some()
+            || self.setting.version < SEVENTH
+        {
+            return;
+        }
+        let (seq, old) =
+            (self.header.seq, BTreeSet::from_iter(old.iter().flat_map(|old| old.triggers.iter())));
+        for prefix in new.triggers.iter().filter(|prefix| prefix.starts_with('@') && !old.contains(prefix)) {
+            self.put(&NEW_TRIGGERS, &(name.clone(), prefix.clone()), &seq);
+            *self.header.notes_mut() = Notes::Taken;
+        }
+    }
+
+    /// Keeps those of a value's triggers that may be older than its change.
+    pub(in crate::rules) fn keep_earlier_triggers(
+        &mut self,
+        id: &DocId,
+        triggers: &mut Vec<(Text, Name)>,
+        search: &mut LazySearch<'_>,
+    ) -> Result<()> {
+        if !self.takes_notes() {
+            return Ok(());
+        }
+        for (prefix, program) in std::mem::take(triggers) {
+            let since =
+                absent_if_malformed(self.stored.get(&NEW_TRIGGERS, &(program.clone(), prefix.clone())))?;
+            let is_too_new = match since {
+                None => false,
+                Some(since) if search.wave.seen <= since && search.wave.writes.is_empty() => true,
+                Some(since) => match self.write_behind(id, since, search.get()) {
+                    Err(Problem::Malformed(_)) => false,
+                    write => write?.is_none(),
+                },
+            };
+            if is_too_new {
+                mark!("a trigger is not told of a change from before its deploy");
+            } else {
+                triggers.push((prefix, program));
+            }
+        }
+        Ok(())
+    }
+
+    /// Also forgets those whose values the wave brings up to date.
+    pub(super) fn leaves_a_new_trigger(&mut self, wave: &Wave) -> Result<bool> {
+        let (mut done, mut is_any_left) = (Vec::new(), false);
+        let are_current = wave.followed_are_current || wave.stale_count == 0;
+        self.stored.scan(&NEW_TRIGGERS, &Span::all(), |key, row| {
+            is_any_left = !are_current || NEW_TRIGGERS.decode(row).is_ok_and(|since| wave.seen <= since);
+            done.extend((!is_any_left).then(|| key.to_vec()));
+            Ok(!is_any_left)
+        })?;
+        done.iter().for_each(|key| self.delete_scanned(&NEW_TRIGGERS, key));
+        Ok(is_any_left)
+    }
+}
