@@ -1166,7 +1166,7 @@ paths:
       operationId: resumeCluster
       summary: List the groups that wait for stores which stay away, or let them go on without those
       description: >-
-        Gives `{ groups: [{ group, survivors, silent }], fenced }`. With `noDiskWasRestored` the groups go on, and those
+        Gives `{ groups: [{ group, survivors, silent }], fenced, revision }`. With `noDiskWasRestored` the groups go on, and those
         stores are fenced; retire them afterwards. 409 if a group could not go on safely.
       requestBody:
         required: true
@@ -1176,7 +1176,7 @@ paths:
               type: object
               required: [without]
               additionalProperties: false
-              properties: { without: { type: array, items: { type: string } }, noDiskWasRestored: { type: boolean } }
+              properties: { without: { type: array, items: { type: string } }, noDiskWasRestored: { type: boolean }, revision: { type: string } }
       responses: { "200": { $ref: "#/components/responses/Object" }, default: { $ref: "#/components/responses/Error" } }
 
   /v1/cluster/recover:
@@ -1184,7 +1184,7 @@ paths:
       operationId: recoverCluster
       summary: List the groups that have lost their majority, or let their survivors take them over
       description: >-
-        Gives `{ groups: [{ group, survivors, silent }], fenced }`. With `acceptDataLoss`, those with survivors and no
+        Gives `{ groups: [{ group, survivors, silent }], fenced, revision }`. With `acceptDataLoss`, those with survivors and no
         silent member are taken over. `fenced` names the stores that the survivors fence as they go on.
       requestBody:
         required: true
@@ -1194,7 +1194,7 @@ paths:
               type: object
               required: [lost]
               additionalProperties: false
-              properties: { lost: { type: array, items: { type: string } }, acceptDataLoss: { type: boolean } }
+              properties: { lost: { type: array, items: { type: string } }, acceptDataLoss: { type: boolean }, revision: { type: string } }
       responses: { "200": { $ref: "#/components/responses/Object" }, default: { $ref: "#/components/responses/Error" } }
 
   /v1/cluster/give-up:
@@ -1202,7 +1202,7 @@ paths:
       operationId: giveUpShards
       summary: List those of the shards that have no copy left, or let them begin again empty
       description: >-
-        Gives `{ groups: [{ group, survivors, silent }], fenced }`. A shard is named by its number, as in `"4"`. With
+        Gives `{ groups: [{ group, survivors, silent }], fenced, revision }`. A shard is named by its number, as in `"4"`. With
         `acceptDataLoss` they are given up; repeat it until it lists none. 409 if a store may have a copy, or the control
         group has no leader.
       requestBody:
@@ -1213,7 +1213,7 @@ paths:
               type: object
               required: [shards, lost]
               additionalProperties: false
-              properties: { shards: { type: array, items: { type: string } }, lost: { type: array, items: { type: string } }, acceptDataLoss: { type: boolean } }
+              properties: { shards: { type: array, items: { type: string } }, lost: { type: array, items: { type: string } }, acceptDataLoss: { type: boolean }, revision: { type: string } }
       responses: { "200": { $ref: "#/components/responses/Object" }, default: { $ref: "#/components/responses/Error" } }
 
   /v1/backup:

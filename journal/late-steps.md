@@ -21,7 +21,7 @@ Nothing in such a request tells a late copy from a new one. Only its connection 
 | Refuse for a while after a stall (*reasoned*) | It rests on a threshold, and refuses new requests too. |
 | **Refuse once the client has closed its side** | Chosen. The gateway looks after it has read the settings, and a proposal counts only at that revision. A client that half-closes must send a key. |
 
-Removing, recovering, resuming and giving up stores look at the connection too, but nothing compares afterwards, so for them the window is only narrowed.
+Removing, recovering, resuming and giving up stores look at the connection too. The last three also [compare a revision](bugs/a-proxy-can-hold-back-a-keyless-change.md), if the request names one.
 
 **What stays.** A proxy that holds a keyless request and keeps its own connection open makes it look new, and [no server can tell](bugs/a-proxy-can-hold-back-a-keyless-change.md). The same goes for a key without a date that is over 1,000 changes old. A command with one keyed write that is killed leaves that write open, as the manual says of any: it may take effect once, later.
 

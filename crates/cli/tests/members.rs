@@ -1,8 +1,11 @@
 //! Real processes join, drain, die and are replaced, while the checker's clients are at work.
 
-use std::fs;
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::process::Command;
+use std::sync::mpsc;
 use std::time::Duration;
+use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
@@ -333,6 +336,63 @@ fn lost_stores_that_were_only_stalled_are_fenced_until_they_start_empty() {
         cluster.kill(&survivor)?;
         ensure!(client.get("shop", "n").await? == 2);
         Ok(())
+    });
+}
+
+/// Runs `cluster` with these words through a proxy in front of that URL. Returns all that it has sent.
+fn sent_by(cluster: &LocalCluster, url: &str, words: &[&str]) -> Result<String> {
+    let (listener, node) = (TcpListener::bind("127.0.0.1:0")?, url.replace("http://", ""));
+    let (url, (copies, sent)) = (format!("http://{}", listener.local_addr()?), mpsc::channel());
+    thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            let (mut node, copies) = (TcpStream::connect(&node).unwrap(), copies.clone());
+            let (mut answers, mut back) = (node.try_clone().unwrap(), client.try_clone().unwrap());
+            thread::spawn(move || io::copy(&mut answers, &mut back));
+            thread::spawn(move || {
+                let mut buffer = [0; 4096];
+                while let Ok(length @ 1..) = client.read(&mut buffer) {
+                    _ = copies.send(buffer[..length].to_vec());
+                    _ = node.write_all(&buffer[..length]);
+                }
+            });
+        }
+    });
+    cluster.operate(&[words, &["--url", &url, "--token", &cluster.token]].concat())?;
+    Ok(String::from_utf8(sent.try_iter().flatten().collect())?)
+}
+
+#[test]
+fn a_recovery_that_is_held_back_until_the_next_outage_takes_nothing_over() {
+    with_cluster(3, async |cluster| {
+        let client = client_of(cluster)?;
+        deploy_counter(&client, "shop").await?;
+        let (lost, url) = (["store-2", "store-3"], cluster.node("store-1").url.clone());
+        let recover =
+            ["recover", "--lost", "store-2,store-3", "--url", &url, "--token", &cluster.token.clone()];
+        let all_stranded = async |cluster: &LocalCluster| {
+            let count = || Ok(cluster.operate(&recover)?.matches("would go on").count());
+            until("all groups", async || count().map(|it| it == GROUPS)).await
+        };
+        lost.iter().try_for_each(|store| cluster.wipe(store))?;
+        all_stranded(cluster).await?;
+        let sent = sent_by(cluster, &url, &[&recover[..3], &["--accept-data-loss"]].concat())?;
+        let bodies = sent
+            .split("\r\n\r\n")
+            .filter_map(|it| serde_json::from_str::<Value>(it.split("POST").next()?).ok());
+        let order =
+            bodies.filter(|it| it["acceptDataLoss"] == true).last().context("the command gave no order")?;
+
+        cluster.restart_killed()?;
+        settle(&client).await?;
+        lost.iter().try_for_each(|store| cluster.kill(store))?;
+        all_stranded(cluster).await?;
+        let late = Request::new(Method::POST, "/v1/cluster/recover").json(&order);
+        let answer = Client::new(&[&url], &cluster.token)?.send(0, &late).await?;
+        ensure!(answer.status == 409, "{order} got {}", answer.status);
+
+        cluster.restart_killed()?;
+        client.post_and_wait(&add_one("shop", "first")).await?;
+        settle(&client).await
     });
 }
 

@@ -5,11 +5,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tidewell_model::Name;
-use ureq::http::Method;
 
 use super::connection::Connection;
-use super::members::Survey;
-use crate::client::{Request, is_refusal};
+use super::remedy::{Remedy, Survey};
+use crate::client::is_refusal;
 use crate::output;
 
 const TIME_TO_BEGIN: Duration = Duration::from_secs(60);
@@ -46,15 +45,14 @@ pub struct GiveUp {
 impl GiveUp {
     pub fn run(self) -> Result<()> {
         let client = self.connection.open()?;
-        let body =
-            json!({ "shards": self.shards, "lost": self.lost, "acceptDataLoss": self.accept_data_loss });
-        let request = Request::new(Method::POST, "/v1/cluster/give-up").body(body.to_string()).repeatable();
-        let (reply, deadline) = (client.call(&request)?, Instant::now() + TIME_TO_BEGIN);
+        let body = json!({ "shards": self.shards, "lost": self.lost });
+        let remedy = Remedy { path: "/v1/cluster/give-up", body, consent: "acceptDataLoss" };
+        let (reply, deadline) = (remedy.ask(&client, self.accept_data_loss)?, Instant::now() + TIME_TO_BEGIN);
         let mut left = reply.parse::<Survey>()?.groups;
         let names = Vec::from_iter(left.iter().map(|it| it.group.as_str())).join(", ");
         while self.accept_data_loss && !left.is_empty() {
             ensure!(Instant::now() < deadline, UNFINISHED);
-            match client.call(&request) {
+            match remedy.ask(&client, true) {
                 // While the new shard gains copies, a survey can miss its leader. A refused one changes nothing.
                 Err(error) if is_refusal(&error, "node_needed") && Instant::now() < deadline => {}
                 reply => left = reply.context(UNFINISHED)?.parse::<Survey>()?.groups,

@@ -5,12 +5,12 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use serde::Deserialize;
 use serde_json::json;
 use tidewell_model::{Name, ShardId};
 use ureq::http::Method;
 
 use super::connection::Connection;
+use super::remedy::{Remedy, Stranded, Survey};
 use crate::client::Request;
 use crate::client::cluster::Cluster;
 use crate::{local, output};
@@ -109,26 +109,16 @@ pub struct Recover {
     connection: Connection,
 }
 
-#[derive(Deserialize)]
-pub(super) struct Survey {
-    pub groups: Vec<Stranded>,
-    /// Giving up fences none.
-    #[serde(default)]
-    fenced: Vec<String>,
-}
-
-#[derive(Deserialize)]
-pub(super) struct Stranded {
-    pub group: String,
-    survivors: Vec<String>,
-    silent: Vec<String>,
-}
-
 impl Recover {
     pub fn run(self) -> Result<()> {
         let client = self.connection.open()?;
-        let reply = client.call(&self.request(self.accept_data_loss))?;
-        let Survey { groups, fenced } = reply.parse()?;
+        let remedy = Remedy {
+            path: "/v1/cluster/recover",
+            body: json!({ "lost": self.lost }),
+            consent: "acceptDataLoss",
+        };
+        let reply = remedy.ask(&client, self.accept_data_loss)?;
+        let Survey { groups, fenced, .. } = reply.parse()?;
         if self.connection.json {
             output::line(reply.text)?;
             if !groups.is_empty() {
@@ -154,14 +144,9 @@ impl Recover {
         while self.accept_data_loss && !groups.is_empty() {
             ensure!(Instant::now() < deadline, UNFINISHED);
             // A repeated order would make a slow heir start over.
-            groups = client.call(&self.request(false)).context(UNFINISHED)?.parse::<Survey>()?.groups;
+            groups = remedy.ask(&client, false).context(UNFINISHED)?.parse::<Survey>()?.groups;
         }
         Ok(())
-    }
-
-    fn request(&self, acts: bool) -> Request {
-        let body = json!({ "lost": self.lost, "acceptDataLoss": acts }).to_string();
-        Request::new(Method::POST, "/v1/cluster/recover").body(body).repeatable()
     }
 
     fn fate(&self, Stranded { survivors, silent, .. }: &Stranded) -> String {

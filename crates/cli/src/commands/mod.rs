@@ -21,6 +21,7 @@ mod post_all;
 pub mod programs;
 pub mod queue;
 pub mod releases;
+mod remedy;
 pub mod resume;
 pub mod rollback;
 pub mod secrets;

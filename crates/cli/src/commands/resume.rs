@@ -9,7 +9,7 @@ use tidewell_model::Name;
 use ureq::http::Method;
 
 use super::connection::Connection;
-use super::members::Survey;
+use super::remedy::{Remedy, Survey};
 use crate::client::cluster::Cluster;
 use crate::client::{Client, Request, is_refusal};
 use crate::{local, output};
@@ -39,9 +39,9 @@ pub struct Resume {
 impl Resume {
     pub fn run(self) -> Result<()> {
         let client = self.connection.open()?;
-        let body = json!({ "without": self.without, "noDiskWasRestored": self.no_disk_was_restored });
-        let reply = client
-            .call(&Request::new(Method::POST, "/v1/cluster/resume").body(body.to_string()).repeatable())?;
+        let body = json!({ "without": self.without });
+        let remedy = Remedy { path: "/v1/cluster/resume", body, consent: "noDiskWasRestored" };
+        let reply = remedy.ask(&client, self.no_disk_was_restored)?;
         let groups = reply.parse::<Survey>()?.groups.len();
         let names = Vec::from_iter(self.without.iter().map(|name| name.as_str())).join(", ");
         let mut lines = Vec::new();

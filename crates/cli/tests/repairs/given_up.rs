@@ -168,10 +168,14 @@ fn giving_up_outlasts_surveys_that_miss_the_leader_of_the_new_shard() -> Result<
     let refusal = |message: &str| {
         (409, json!({ "error": { "code": "node_needed", "message": message, "retryable": false } }))
     };
+    let stranded = (200, json!({ "groups": [{ "group": "shard 5", "survivors": [], "silent": [] }] }));
+    // Each order follows a dry run.
     let answers = [
-        (200, json!({ "groups": [{ "group": "shard 5", "survivors": [], "silent": [] }] })),
+        stranded.clone(),
+        stranded,
         refusal("node-3 did not answer, and may have a copy: start them, or name them as lost"),
         refusal("node-2 has a copy of shard 5: run `tidewell cluster recover`"),
+        (200, json!({ "groups": [] })),
         (200, json!({ "groups": [] })),
     ];
     let listener = TcpListener::bind("127.0.0.1:0")?;

@@ -183,13 +183,13 @@ impl Member {
             self.canvass(now, number);
         } else if !self.has_map() {
             self.actions.push(MemberAction::Answer { number, answer: Err(self.lack_of_a_cluster()) });
-        } else if let Question::Recover { lost, accepts_loss } = &question {
-            self.survey(Salvage::new(now, number, lost, Remedy::TakeOver, *accepts_loss));
-        } else if let Question::Resume { without, is_attested } = &question {
-            self.survey(Salvage::new(now, number, without, Remedy::Resume, *is_attested));
-        } else if let Question::GiveUp { shards, lost, accepts_loss } = &question {
+        } else if let Question::Recover { lost, accepts_loss, revision } = &question {
+            self.survey(Salvage::new(now, number, lost, Remedy::TakeOver, *accepts_loss).at(*revision));
+        } else if let Question::Resume { without, is_attested, revision } = &question {
+            self.survey(Salvage::new(now, number, without, Remedy::Resume, *is_attested).at(*revision));
+        } else if let Question::GiveUp { shards, lost, accepts_loss, revision } = &question {
             let remedy = Remedy::GiveUp(shards.iter().copied().collect());
-            self.survey(Salvage::new(now, number, lost, remedy, *accepts_loss));
+            self.survey(Salvage::new(now, number, lost, remedy, *accepts_loss).at(*revision));
         } else if let Some(what) = new_in_sixth(&question).filter(|_| self.atlas.cluster_version() < SIXTH) {
             let message = format!(
                 "the cluster keeps {what} only once its upgrade has ended: run `tidewell cluster finalize`"

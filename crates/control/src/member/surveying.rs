@@ -97,6 +97,10 @@ impl Member {
                 salvage.plan_giving_up(salvage.newest_map(&self.atlas), shards, &mut given_up)
             }
         };
+        let revision = match salvage.revision_of(map, groups.as_deref().unwrap_or_default()) {
+            Ok(revision) => revision,
+            Err(error) => return self.answer_all(&salvage, &Err(error)),
+        };
         let mut fenced = Vec::new();
         let goes_on = !heirs.is_empty() || !resuming.is_empty() || !given_up.is_empty();
         let excuses = goes_on || groups.is_ok() && salvage.ends_roll_call();
@@ -122,7 +126,7 @@ impl Member {
         for (store, bequest) in heirs {
             self.send(store, ToForeman::TakeOver(bequest));
         }
-        self.answer_all(&salvage, &groups.map(|groups| Answer::Stranded { groups, fenced }));
+        self.answer_all(&salvage, &groups.map(|groups| Answer::Stranded { groups, fenced, revision }));
     }
 
     /// No heir fences these stores, and their clocks would be waited for. This node may be an executor, which is not
@@ -166,7 +170,7 @@ mod tests {
     }
 
     fn recover() -> Question {
-        Question::Recover { lost: vec![store("b").name, store("c").name], accepts_loss: true }
+        Question::Recover { lost: vec![store("b").name, store("c").name], accepts_loss: true, revision: None }
     }
 
     /// It has been asked to go on without the others, and has heard of its own copy of each shard.
@@ -214,8 +218,41 @@ mod tests {
     fn neither_a_status_nor_its_dry_run_displaces_a_remedy() {
         let mut member = surveying(1);
         member.survey(Salvage::for_advice(1, 2, &Question::Status, vec![store("b").id()]));
-        member.ask(2, 3, Question::Resume { without: vec![store("b").name], is_attested: false });
+        member.ask(
+            2,
+            3,
+            Question::Resume { without: vec![store("b").name], is_attested: false, revision: None },
+        );
         assert_eq!(conclusion(&mut member, OVER), (vec![(1, Ok(2))], 6));
+    }
+
+    #[test]
+    fn an_order_does_nothing_in_a_later_outage_than_it_was_planned_for() {
+        let asked = |accepts_loss, revision, change: fn(&mut Holding)| {
+            let mut member = Member::new(store("a"), 0, map(), true, 1);
+            let mut copies = Vec::from_iter(map().routes().map(copy_of));
+            change(&mut copies[0]);
+            member.ask(
+                0,
+                1,
+                Question::Recover { lost: vec![store("b").name, store("c").name], accepts_loss, revision },
+            );
+            member.surveyed(store("a").id(), copies);
+            member
+        };
+        let mut dry_run = asked(false, None, |_| {});
+        dry_run.tick(OVER, Activity::default);
+        let revision = dry_run.take_actions().into_iter().find_map(|action| match action {
+            MemberAction::Answer { answer: Ok(Answer::Stranded { revision, .. }), .. } => Some(revision),
+            _ => None,
+        });
+        assert_eq!(conclusion(&mut asked(true, revision, |_| {}), OVER), (vec![(1, Ok(2))], 6));
+        let changes: [fn(&mut Holding); 2] = [|it| it.route.generation += 1, |it| it.boot += 1];
+        for change in changes {
+            let mut member = asked(true, revision, change);
+            assert_eq!(conclusion(&mut member, OVER), (vec![(1, Err(ErrorCode::Outdated))], 0));
+            assert!(member.atlas.fences.is_empty());
+        }
     }
 
     #[test]
@@ -231,7 +268,11 @@ mod tests {
     #[test]
     fn a_recovery_that_takes_nothing_over_fences_nobody() {
         let mut member = Member::new(store("a"), 0, map(), false, 1);
-        member.ask(0, 1, Question::Recover { lost: vec![store("c").name], accepts_loss: true });
+        member.ask(
+            0,
+            1,
+            Question::Recover { lost: vec![store("c").name], accepts_loss: true, revision: None },
+        );
         ["a", "b"].into_iter().for_each(|name| member.surveyed(store(name).id(), Vec::new()));
         assert_eq!(conclusion(&mut member, OVER), (vec![(1, Ok(0))], 0));
     }
@@ -251,8 +292,11 @@ mod tests {
                 _ => None,
             }))
         };
-        assert_eq!(told(Question::Recover { lost: Vec::new(), accepts_loss: true }), [store("b").id()]);
-        assert_eq!(told(Question::Resume { without: Vec::new(), is_attested: true }), []);
+        assert_eq!(
+            told(Question::Recover { lost: Vec::new(), accepts_loss: true, revision: None }),
+            [store("b").id()]
+        );
+        assert_eq!(told(Question::Resume { without: Vec::new(), is_attested: true, revision: None }), []);
     }
 
     #[test]

@@ -7,6 +7,7 @@
 mod advice;
 mod give_up;
 mod resume;
+mod revision;
 mod splits;
 
 use std::cmp::Reverse;
@@ -46,6 +47,7 @@ pub(crate) struct Salvage {
     pub remedy: Remedy,
     /// Otherwise it only says what it would do.
     pub acts: bool,
+    planned_from: Option<u64>,
     deadline: Millis,
     holdings: BTreeMap<NodeId, Vec<Holding>>,
     /// For an executor: the newest map among the stores.
@@ -66,6 +68,7 @@ impl Salvage {
             named: lost.to_vec(),
             remedy,
             acts,
+            planned_from: None,
             deadline: now + SURVEY_TIME,
             holdings: BTreeMap::new(),
             map: Atlas::default(),
@@ -76,7 +79,7 @@ impl Salvage {
     }
 
     pub fn is_same(&self, other: &Self) -> bool {
-        (&self.remedy, self.acts) == (&other.remedy, other.acts)
+        (&self.remedy, self.acts, self.planned_from) == (&other.remedy, other.acts, other.planned_from)
             && (self.advises() || self.lost == other.lost)
     }
 

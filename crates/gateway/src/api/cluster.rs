@@ -7,6 +7,7 @@ use serde::Deserialize;
 use serde_json::json;
 use tidewell_model::cluster::{self, CONTROL_GROUP, ClusterStatus, Liveness, NodeStatus, Question, Stranded};
 use tidewell_model::cluster_history::Record;
+use tidewell_model::version::SEVENTH;
 use tidewell_model::{ApiError, ErrorCode, Name};
 
 use super::{Answer, history_words, ok, secret_change};
@@ -25,6 +26,7 @@ struct Recovery {
     lost: Vec<String>,
     #[serde(default)]
     accept_data_loss: bool,
+    revision: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -33,6 +35,7 @@ struct Resumption {
     without: Vec<String>,
     #[serde(default)]
     no_disk_was_restored: bool,
+    revision: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -43,6 +46,7 @@ struct GivingUp {
     lost: Vec<String>,
     #[serde(default)]
     accept_data_loss: bool,
+    revision: Option<String>,
 }
 
 pub(super) async fn ask(gateway: &Gateway, question: Question) -> Result<cluster::Answer, ApiError> {
@@ -172,20 +176,37 @@ pub async fn retire(gateway: &Gateway, claims: &Claims, name: &str) -> Answer {
 
 pub async fn recover(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) -> Answer {
     claims.require_admin()?;
-    let Recovery { lost, accept_data_loss } = parse_object(&body.read("the request", BODY_BYTES).await?)?;
-    survey(gateway, Question::Recover { lost: names(&lost)?, accepts_loss: accept_data_loss }).await
+    let Recovery { lost, accept_data_loss, revision } =
+        parse_object(&body.read("the request", BODY_BYTES).await?)?;
+    survey(
+        gateway,
+        Question::Recover {
+            lost: names(&lost)?,
+            accepts_loss: accept_data_loss,
+            revision: parse_revision(revision)?,
+        },
+    )
+    .await
 }
 
 pub async fn resume(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) -> Answer {
     claims.require_admin()?;
-    let Resumption { without, no_disk_was_restored } =
+    let Resumption { without, no_disk_was_restored, revision } =
         parse_object(&body.read("the request", BODY_BYTES).await?)?;
-    survey(gateway, Question::Resume { without: names(&without)?, is_attested: no_disk_was_restored }).await
+    survey(
+        gateway,
+        Question::Resume {
+            without: names(&without)?,
+            is_attested: no_disk_was_restored,
+            revision: parse_revision(revision)?,
+        },
+    )
+    .await
 }
 
 pub async fn give_up(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) -> Answer {
     claims.require_admin()?;
-    let GivingUp { shards, lost, accept_data_loss } =
+    let GivingUp { shards, lost, accept_data_loss, revision } =
         parse_object(&body.read("the request", BODY_BYTES).await?)?;
     let number = |text: &String| match text.parse() {
         Ok(CONTROL_GROUP) => {
@@ -196,7 +217,22 @@ pub async fn give_up(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) 
         Err(_) => Err(bad_request(format!("{text:?} is not a shard's number, nor \"control\""))),
     };
     let shards = shards.iter().map(number).collect::<Result<_, _>>()?;
-    survey(gateway, Question::GiveUp { shards, lost: names(&lost)?, accepts_loss: accept_data_loss }).await
+    survey(
+        gateway,
+        Question::GiveUp {
+            shards,
+            lost: names(&lost)?,
+            accepts_loss: accept_data_loss,
+            revision: parse_revision(revision)?,
+        },
+    )
+    .await
+}
+
+fn parse_revision(text: Option<String>) -> Result<Option<u64>, ApiError> {
+    let parse =
+        |text: String| text.parse().map_err(|_| bad_request("`revision` must be that of an earlier answer"));
+    text.map(parse).transpose()
 }
 
 fn names(texts: &[String]) -> Result<Vec<Name>, ApiError> {
@@ -205,12 +241,16 @@ fn names(texts: &[String]) -> Result<Vec<Name>, ApiError> {
 
 async fn survey(gateway: &Gateway, question: Question) -> Answer {
     check_client_waits().await?;
-    let cluster::Answer::Stranded { groups, fenced } = ask(gateway, question).await? else {
+    let cluster::Answer::Stranded { groups, fenced, revision } = ask(gateway, question).await? else {
         return Err(wrong_response());
     };
     let show = |Stranded { group, survivors, silent }| {
         let group = if group == CONTROL_GROUP { "control".into() } else { format!("shard {group}") };
         json!({ "group": group, "survivors": survivors, "silent": silent })
     };
-    Ok(ok(&json!({ "groups": groups.into_iter().map(show).collect::<Vec<_>>(), "fenced": fenced })))
+    // A node of the last release would refuse the field.
+    let revision = (gateway.backend.version() >= SEVENTH).then(|| revision.to_string());
+    Ok(ok(
+        &json!({ "groups": Vec::from_iter(groups.into_iter().map(show)), "fenced": fenced, "revision": revision }),
+    ))
 }

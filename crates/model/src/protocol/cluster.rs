@@ -190,18 +190,25 @@ pub enum Question {
     Recover {
         lost: Vec<Name>,
         accepts_loss: bool,
+        /// That of the dry run which it was planned from. Like the next two, it never leaves the node that is asked.
+        #[serde(skip)]
+        revision: Option<u64>,
     },
     /// Finds the groups that wait for these stores after a restart, and may have them go on.
     Resume {
         without: Vec<Name>,
         /// The operator says that no other store's disk was restored.
         is_attested: bool,
+        #[serde(skip)]
+        revision: Option<u64>,
     },
     /// Finds those of the shards that have no copy left, and may have them begin again empty.
     GiveUp {
         shards: Vec<ShardId>,
         lost: Vec<Name>,
         accepts_loss: bool,
+        #[serde(skip)]
+        revision: Option<u64>,
     },
     /// Raises the cluster's version to the newest that all nodes support. It goes on only while it is repeated.
     Finalize,
@@ -224,6 +231,9 @@ pub enum Answer {
         groups: Vec<Stranded>,
         /// The stores that the survivors fence as they go on.
         fenced: Vec<Name>,
+        /// It differs in any later outage, once these groups have gone on.
+        #[serde(skip)]
+        revision: u64,
     },
     /// It is done once no node is awaited.
     Finalizing {

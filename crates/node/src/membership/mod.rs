@@ -245,7 +245,8 @@ mod tests {
             NodeInfo { name, role, machine: "m".into(), zone: None, address: "".into(), url: "".into() };
         let (shared, mut task) = MembershipTask::new(info, 1, &[], None, false).unwrap();
         let request = || {
-            let (shared, question) = (shared.clone(), Question::Recover { lost: vec![], accepts_loss: true });
+            let (shared, question) =
+                (shared.clone(), Question::Recover { lost: vec![], accepts_loss: true, revision: None });
             tokio::spawn(async move { shared.ask(question).await })
         };
 

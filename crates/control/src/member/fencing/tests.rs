@@ -223,7 +223,7 @@ fn the_last_store_of_a_shard_with_no_copy_gets_one_fence_which_does_not_stop_it(
     let mut survivor = holding("a", &[]);
     for (run, accepts_loss) in [false, true, true].into_iter().enumerate() {
         let (now, route) = (run as Millis * 2_000, map().route(1).unwrap().clone());
-        survivor.ask(now, 1, Question::Recover { lost: vec![store("c").name], accepts_loss });
+        survivor.ask(now, 1, Question::Recover { lost: vec![store("c").name], accepts_loss, revision: None });
         let control = Holding { leads: true, ..copy_of(&Route { shard: CONTROL_GROUP, ..route }) };
         survivor.surveyed(store("a").id(), vec![control]);
         survivor.conclude_salvage(now + 2_000);
