@@ -34,7 +34,7 @@ While two clocks steadily differ, each stamp records a lag. If one leader has ma
 ## Cost
 
 - A timely cancel of a send with an early stamp was silent, and is now listed too.
-- The checkers forbade any listing under one wrong clock. They now allow one if the cancel is late by its stamps, by a second at most, and a store's clock was wrong about then. `sim --timers` no longer allows a late cancel to count.
+- The checkers forbade any listing under one wrong clock. They now allow one if the cancel is late by its stamps, by a second at most, and a store's clock was wrong about then. They also allow one after two clocks were wrong at once: seed 37 of `sim --wrong-clocks` met the older case of clocks that have gone back. `sim --timers` no longer allows a late cancel to count.
 - A tick compares four spans. A leader writes one small row for each lane when they change.
 
 ## Wrong guesses

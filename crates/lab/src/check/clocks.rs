@@ -94,7 +94,8 @@ impl<'a> Clocks<'a> {
             && !self.were_two_wrong(first.truly, judged_at.max(second.truly))
     }
 
-    /// Whether the second stamp is late by a second at most, and a store's clock has been wrong since about the first.
+    /// Whether the second stamp is late by a second at most, and a store's clock has been wrong since about the first. Or
+    /// two were wrong at once, so that most may have gone back.
     pub fn leave_open(&self, delay: Millis, first: Stamp, second: Stamp, judged_at: UnixMs) -> bool {
         let was_wrong = |it: &WallClock| {
             it.store.is_some()
@@ -104,6 +105,7 @@ impl<'a> Clocks<'a> {
         };
         (1..=EARLY_MS).contains(&second.shown.saturating_sub(first.shown + delay))
             && self.walls.iter().any(was_wrong)
+            || self.were_two_wrong(first.truly, judged_at.max(second.truly))
     }
 
     /// Whether `delay` has passed between the two, in truth or by a clock that counts.
