@@ -144,7 +144,8 @@ struct Node {
 impl Node {
     fn new(options: Options, secrets: Secrets, fakes: Option<Fakes>, links: Handle) -> anyhow::Result<Self> {
         let info = options.info()?;
-        let switchboard = Switchboard::new(info.id());
+        let budget = Budget::new(LEAST_FOR_WORK + options.memory.as_u64() as usize / 16);
+        let switchboard = Switchboard::new(info.id(), budget);
         let clock = Clock::start();
         let traces = Traces::new(&options, &info, clock, fakes.as_ref().map(|it| it.time.clone()))?;
         Ok(Self { options, info, secrets, boot: rand::random(), clock, traces, switchboard, fakes, links })
@@ -306,7 +307,7 @@ impl Node {
         let lanes = Lanes::new(self.boot, self.clock, self.lane_count(), &inbox_memory);
         let executor = tidewell_executor::Config {
             memory_budget: for_executor / 2,
-            budget: Budget::new(LEAST_FOR_WORK + (for_store + for_executor) / 16),
+            budget: self.switchboard.budget.clone(),
             watch_memory: tidewell_executor::WatchMemory::new(for_executor / 4),
             ..tidewell_executor::Config::new(self.boot, 0)
         };

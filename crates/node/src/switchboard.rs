@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use tidewell_control::Activity;
 use tidewell_gateway::{FIRST_LANE, Gateway};
+use tidewell_model::budget::{Budget, Grant, Kind, class_of};
 use tidewell_model::cluster::{MapChange, Role};
 use tidewell_model::message::CallId;
 use tidewell_model::request::Response;
@@ -106,6 +107,7 @@ pub(crate) struct Switchboard {
     parts: OnceLock<Parts>,
     pub mismatch: Mismatch,
     pub sent: Sent,
+    pub budget: Budget,
 }
 
 /// That of a message whose number and size clients decide.
@@ -130,6 +132,24 @@ fn refusal(id: CallId) -> Message {
     Message::Reply { id, result: Err(error.into()) }
 }
 
+/// Answers can come faster than connections get their turns. A large one adds its grant, or becomes a refusal.
+fn within(budget: &Budget, from: NodeId, answer: Mail, grants: &mut Vec<Grant>) -> Option<Mail> {
+    let bytes = match &answer {
+        Mail::Sealed(sealed) => sealed.body.len(),
+        Mail::Open(docs @ Message::Reply { result: Ok(Response::Docs(_)), .. }) => wire::size_of(docs),
+        Mail::Open(_) => 0,
+    };
+    if bytes <= budget.petty_bytes() {
+        return Some(answer);
+    }
+    if let Some(grant) = budget.account(from.0).take_ahead(Kind::Replies, class_of(bytes), bytes) {
+        grants.push(grant);
+        return Some(answer);
+    }
+    let Message::Reply { id, .. } = answer.open(from)? else { return None };
+    Some(Mail::Open(refusal(id)))
+}
+
 /// An answer for a client that has no room becomes a refusal. Anything else is left out, and is made up for like any loss.
 fn offer(sent: &Sent, message: &Message) -> impl Offer {
     move |frame: &mut Vec<u8>, room: Option<usize>| match message {
@@ -142,8 +162,14 @@ fn offer(sent: &Sent, message: &Message) -> impl Offer {
 }
 
 impl Switchboard {
-    pub fn new(me: NodeId) -> Arc<Self> {
-        Arc::new(Self { me, parts: OnceLock::new(), mismatch: Mismatch::default(), sent: Sent::default() })
+    pub fn new(me: NodeId, budget: Budget) -> Arc<Self> {
+        Arc::new(Self {
+            me,
+            parts: OnceLock::new(),
+            mismatch: Mismatch::default(),
+            sent: Sent::default(),
+            budget,
+        })
     }
 
     pub fn plug_in(&self, parts: Parts) {
@@ -205,7 +231,14 @@ impl Switchboard {
     }
 
     /// Sends what a reader has made of a client's read, and drops `receipt` once that has left or has been rendered.
-    pub fn send_with_receipt(&self, to: NodeId, message: Message, receipt: impl Send + 'static) {
+    /// A link has bounds of its own, and a slow one must not keep the grant from other nodes' reads.
+    pub fn send_read(
+        &self,
+        to: NodeId,
+        message: Message,
+        grant: Option<Grant>,
+        receipt: impl Send + 'static,
+    ) {
         let Parts { gateway, clients, .. } = self.parts();
         if flow_of(&message) != Some(Flow::Clients) {
             self.send(to, message);
@@ -217,7 +250,7 @@ impl Switchboard {
                 route(&gateway, to, message);
                 // The connection that was woken goes first.
                 tokio::task::yield_now().await;
-                drop(receipt);
+                drop((grant, receipt));
             });
         }
     }
@@ -271,6 +304,7 @@ impl Switchboard {
             return true;
         };
         let (mut for_lanes, mut for_store, mut replies, mut count) = (Vec::new(), Vec::new(), Vec::new(), 0);
+        let mut grants = Vec::new();
         for mail in mail {
             count += 1;
             let label = mail.label();
@@ -283,7 +317,9 @@ impl Switchboard {
                     for_lanes[lane].push(mail);
                 }
                 (_, Label::Replica | Label::Store) => for_store.push(mail),
-                (_, Label::Reply(FIRST_LANE..)) => replies.push(mail),
+                (_, Label::Reply(FIRST_LANE..)) => {
+                    replies.extend(within(&self.budget, from, mail, &mut grants))
+                }
                 (_, Label::Probe) if duty.role.executes() => {
                     self.send(from, Message::Beat(duty.lanes.beat()))
                 }
@@ -307,7 +343,10 @@ impl Switchboard {
                 replies
                     .into_iter()
                     .filter_map(|it| it.open(from))
-                    .for_each(|it| _ = route(&gateway, from, it))
+                    .for_each(|it| _ = route(&gateway, from, it));
+                if !grants.is_empty() {
+                    tokio::task::yield_now().await;
+                }
             });
         }
         let mut has_room = true;
@@ -382,6 +421,26 @@ mod tests {
     use tidewell_model::request::{Request, Response};
 
     use super::*;
+
+    #[test]
+    fn large_answers_of_many_nodes_are_refused_beyond_the_budget_while_smaller_ones_pass() {
+        let (budget, mut grants) = (Budget::new(20 << 20), Vec::new());
+        let id = CallId { boot: 1, lane: FIRST_LANE, number: 1 };
+        let mut passes = |from: u64, bytes: usize| {
+            let reply =
+                Message::Reply { id, result: Ok(Response::Challenge("x".repeat(bytes).as_str().into())) };
+            let (from, mut frame) = (NodeId(from << 60), Vec::new());
+            Sent::default().encode(&reply, &mut frame);
+            let mail = Mail::Sealed(wire::split(frame.into()).next().unwrap().unwrap());
+            let got = within(&budget, from, mail, &mut grants).and_then(|it| it.open(from)).unwrap();
+            assert!(got == reply || got == refusal(id));
+            got == reply
+        };
+        assert_eq!((0..100).filter(|from| passes(from % 16, 1_000_000)).count(), 8);
+        assert!(passes(0, 100_000) && passes(0, 100));
+        grants.clear();
+        assert_eq!(budget.used(), 0);
+    }
 
     #[test]
     fn only_what_keeps_leaders_and_leases_alive_can_overflow_a_link() {

@@ -56,6 +56,6 @@ pub use rules::CLEAR_GAP;
 /// For the examples that must not compile.
 #[doc(hidden)]
 pub use rules::Edit;
-pub use serve::{Pins, Served, rehearse, serve};
+pub use serve::{Pins, Served, rehearse, serve, serve_within};
 pub use shard::{AgeClock, CannotLead, Heirloom, Outlook, Shard};
 pub use stats::{Counters, Stats};

@@ -27,9 +27,17 @@ pub enum Kind {
     Values,
     /// What builds of indexes have loaded and made.
     Builds,
+    /// A store's answers to clients' reads, until a link or the node's own gateway has them.
+    Reads,
+    /// Answers for clients, until their connections have had their turn.
+    Replies,
+    /// What leaders have written, until it has been applied.
+    Writes,
+    /// Bodies of programs' requests, until they have been sent.
+    Requests,
 }
 
-const KINDS: usize = Kind::Builds as usize + 1;
+const KINDS: usize = Kind::Requests as usize + 1;
 const RANGES: usize = 16;
 /// One part in so many of the budget is the limit of the node, of a kind, of a range and of a space.
 const PARTS: [usize; 4] = [1, 2, 4, 5];
@@ -179,6 +187,20 @@ impl Account {
             let limit = self.0.budget.bytes() / PARTS[at];
             levels[at].load(Relaxed) + bytes + limit / PARTS_FOR_CLASSES * class as usize <= limit
         })
+    }
+
+    /// For work that cannot get in line, and [sets](Grant::set) its grant. Other kinds may be waiting for it, so they give way to
+    /// it. A level that holds nothing has room for any size.
+    pub fn has_room_in_kind(&self, kind: Kind, class: u32, bytes: usize) -> bool {
+        let levels = self.levels_with_room_as(class, kind, bytes).into_iter().zip(self.levels(kind));
+        levels.skip(1).all(|(has_room, used)| has_room || used.load(Relaxed) == 0)
+    }
+
+    /// Takes the bytes if they [have room in their kind](Self::has_room_in_kind), as those of that class would.
+    pub fn take_ahead(&self, kind: Kind, class: u32, bytes: usize) -> Option<Grant> {
+        let mut grant = self.has_room_in_kind(kind, class, bytes).then(|| self.empty(kind))?;
+        grant.set(bytes);
+        Some(grant)
     }
 
     pub fn empty(&self, kind: Kind) -> Grant {

@@ -9,19 +9,21 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tidewell_gateway::FIRST_LANE;
+use tidewell_model::budget::Budget;
 use tidewell_model::load::{self, Load::Doc};
 use tidewell_model::message::ReadJob;
 use tidewell_model::near::IfQuick;
 use tidewell_model::request::Request;
 use tidewell_model::storage::{SharedView as Snapshot, View};
-use tidewell_model::{Message, Millis, NodeId, SpaceHash, wire};
+use tidewell_model::time::TICK;
+use tidewell_model::{Message, Millis, NodeId, Now, SpaceHash, wire};
 use tidewell_replica::disk::{DiskSnapshot, from_memory};
-use tidewell_store::{Pins, Served, serve};
+use tidewell_store::{Pins, Served, serve, serve_within};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use super::inbox::StoreInbox;
-use super::read_lines::{EXPECTED_BYTES, LineId, ReadLines};
+use super::read_lines::{EXPECTED_BYTES, LineId, Read, ReadLines};
 use crate::clock::Clock;
 use crate::cores::delegation::Report;
 use crate::cores::leaders::Load;
@@ -34,9 +36,11 @@ const SMALL_LOAD: usize = 8;
 /// Within the time that a snapshot may lie unread.
 const PIN_CHECKS: u32 = 12;
 
+type Job = (Snapshot, ReadJob);
+
 #[derive(Default)]
 struct Queue {
-    lines: ReadLines<(Snapshot, ReadJob)>,
+    lines: ReadLines<Job>,
     first_used: Option<Instant>,
     /// A thread has been woken, and has yet to run.
     is_waking: bool,
@@ -99,30 +103,37 @@ pub(super) fn start(
         let (switchboard, inbox, pins) = (switchboard.clone(), inbox.clone(), pins.clone());
         std::thread::Builder::new().name("reader".into()).spawn(move || {
             loop {
-                let (line, (snapshot, job)) = inbox.readers.next();
-                let unsent =
-                    line.is_of_clients.then(|| Unsent { inbox: inbox.clone(), line, bytes: EXPECTED_BYTES });
-                let answer = if let Request::Pinned(read) = &job.request {
-                    let served = pins.serve(&job, read, snapshot, clock.now());
-                    inbox.report(Vec::from_iter(
-                        served.read_error.map(|error| Report::ReadError(job.hash(), error)),
-                    ));
-                    Some((served.to, served.message))
-                } else {
-                    inbox.answer(&switchboard, job.hash(), serve(job, &*snapshot, clock.now()))
-                };
-                match (answer, unsent) {
-                    (Some((to, reply)), Some(mut unsent)) => {
-                        unsent.recount(wire::size_of(&reply));
-                        switchboard.send_with_receipt(to, reply, unsent);
-                    }
-                    (Some((to, reply)), None) => switchboard.send(to, reply),
-                    (None, _) => {}
+                let mut read = inbox.readers.next(&switchboard.budget);
+                match serve_in_budget(&mut read, &switchboard.budget, &pins, clock.now()) {
+                    Ok((served, bytes)) => inbox.send(&switchboard, read, served, bytes),
+                    Err(bytes) => inbox.readers.queue.lock().lines.put_off(read, &switchboard.budget, bytes),
                 }
             }
         })?;
     }
     Ok(())
+}
+
+/// Gives the answer and its size, or the bytes that the read must wait for.
+fn serve_in_budget(
+    read: &mut Read<Job>,
+    budget: &Budget,
+    pins: &Pins,
+    now: Now,
+) -> Result<(Served, usize), usize> {
+    let Read { line, job: (snapshot, job), grant, .. } = read;
+    let mut fits = |bytes| line.cover(grant, budget, bytes);
+    let size_of = |it: &Served| if line.is_of_clients { wire::size_of(&it.message) } else { 0 };
+    if let Request::Pinned(pinned) = &job.request {
+        // It changes its pin, so its answer is not dropped.
+        fits(EXPECTED_BYTES).then_some(()).ok_or(EXPECTED_BYTES)?;
+        let served = pins.serve(job, pinned, snapshot.clone(), now);
+        let bytes = size_of(&served);
+        return Ok((served, bytes));
+    }
+    let served = serve_within(job, &**snapshot, now, &mut fits)?;
+    let bytes = size_of(&served);
+    if fits(bytes) { Ok((served, bytes)) } else { Err(bytes) }
 }
 
 fn is_small_load(job: &ReadJob) -> bool {
@@ -139,6 +150,20 @@ pub(crate) fn if_quick() -> IfQuick {
 }
 
 impl StoreInbox {
+    fn send(self: &Arc<Self>, switchboard: &Arc<Switchboard>, read: Read<Job>, served: Served, bytes: usize) {
+        let Read { line, job: (_, job), mut grant, .. } = read;
+        let unsent = line.is_of_clients.then(|| Unsent { inbox: self.clone(), line, bytes: EXPECTED_BYTES });
+        match (self.answer(switchboard, job.hash(), served), unsent) {
+            (Some((to, reply)), Some(mut unsent)) => {
+                grant.iter_mut().for_each(|grant| grant.set(bytes));
+                unsent.recount(bytes);
+                switchboard.send_read(to, reply, grant, unsent);
+            }
+            (Some((to, reply)), None) => switchboard.send(to, reply),
+            (None, _) => {}
+        }
+    }
+
     /// Adds the answers to those loads that need no other thread to `replies`.
     pub fn load(
         &self,
@@ -188,7 +213,7 @@ impl Readers {
         self.add(jobs.into_iter().map(|job| (snapshot.clone(), job)));
     }
 
-    fn add(&self, jobs: impl Iterator<Item = (Snapshot, ReadJob)>) {
+    fn add(&self, jobs: impl Iterator<Item = Job>) {
         let mut queue = self.queue.lock();
         let now = queue.now();
         for (snapshot, job) in jobs {
@@ -202,16 +227,19 @@ impl Readers {
         self.call_for_help(queue);
     }
 
-    fn next(&self) -> (LineId, (Snapshot, ReadJob)) {
+    fn next(&self, budget: &Budget) -> Read<Job> {
         let mut queue = self.queue.lock();
         loop {
             let now = queue.now();
-            if let Some(job) = queue.lines.next(now) {
+            if let Some(job) = queue.lines.next(budget, now) {
                 self.call_for_help(queue);
                 return job;
             }
             queue.sleepers += 1;
-            self.wanted.wait(&mut queue);
+            match queue.lines.has_claims() {
+                true => _ = self.wanted.wait_for(&mut queue, TICK),
+                false => self.wanted.wait(&mut queue),
+            }
             queue.sleepers -= 1;
             queue.is_waking = false;
         }

@@ -8,7 +8,7 @@ use tidewell_model::watch::Target;
 use tidewell_model::wave::IdRange;
 use tidewell_model::{DocId, ErrorCode, Name, Text, limits};
 
-use super::Snapshot;
+use super::{Room, Snapshot};
 use crate::format::releases::ADOPTED;
 use crate::format::rows::{
     CODE, EVENTS, FAILURES, FailureRow, Installed, LOG_LINES, LOGS, MARKS, PREVIOUS, SPARED_LOGS, values_of,
@@ -30,7 +30,7 @@ pub fn involves_derived_values(selection: &Selection) -> bool {
 }
 
 impl Snapshot<'_> {
-    pub(super) fn read(&self, selection: &Selection) -> Result<Option<Response>> {
+    pub(super) fn read(&self, selection: &Selection, room: &mut Room<'_>) -> Result<Option<Response>> {
         // A write may have committed since the leader found them current.
         if involves_derived_values(selection) && !self.header.derived_values_are_current() {
             return Ok(self.header.holder().map(Response::AskExecutor));
@@ -47,6 +47,9 @@ impl Snapshot<'_> {
                         return Err(Problem::refused(ErrorCode::LimitExceeded, message));
                     }
                     read.docs.push((id.clone(), doc));
+                    if !room.has(bytes, MAX_READ_BYTES.min(bytes * ids.len() / read.docs.len())) {
+                        return Ok(None);
+                    }
                 }
             }
             Selection::List { range, limit } => {
@@ -55,18 +58,20 @@ impl Snapshot<'_> {
                 read.more = page.more;
             }
             Selection::Query(_) => return Ok(self.header.holder().map(Response::AskExecutor)),
-            Selection::Targets(targets) => read.more = !self.gather(targets, &mut read)?,
+            Selection::Targets(targets) => read.more = !self.gather(targets, &mut read, room)?,
         }
         Ok(Some(Response::Docs(read)))
     }
 
     /// False if there is too much. An id that is also under a prefix comes twice, which the bounds allow for.
-    fn gather(&self, targets: &[Target], read: &mut Docs) -> Result<bool> {
+    fn gather(&self, targets: &[Target], read: &mut Docs, room: &mut Room<'_>) -> Result<bool> {
         let mut bytes = 0;
         let mut add = |id: DocId, doc: Option<Versioned>| {
             bytes += encoded_size(&doc);
             read.docs.push((id, doc));
-            bytes <= 2 * limits::WATCH_BYTES && read.docs.len() <= limits::WATCH_DOCS + limits::WATCH_TARGETS
+            bytes <= 2 * limits::WATCH_BYTES
+                && read.docs.len() <= limits::WATCH_DOCS + limits::WATCH_TARGETS
+                && room.has(bytes, 2 * bytes)
         };
         for target in targets {
             let mut rest = match target {

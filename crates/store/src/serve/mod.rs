@@ -74,17 +74,44 @@ impl Notes {
     }
 }
 
+struct Room<'a> {
+    fits: &'a mut dyn FnMut(usize) -> bool,
+    /// What the whole answer would take, going by the part that did not fit.
+    lacked: Option<usize>,
+}
+
+impl Room<'_> {
+    /// If not, the answer is dropped.
+    fn has(&mut self, bytes: usize, in_the_end: usize) -> bool {
+        self.lacked = (!(self.fits)(bytes)).then_some(in_the_end);
+        self.lacked.is_none()
+    }
+}
+
 /// As the `wait` of a job: the event exists. If its outcome has expired since, the leader is asked again and says so.
 pub(crate) const FOUND_BY_LEADER: Millis = Millis::MAX;
 
 /// Answers a job, from an [`crate::Action::Read`] or a [`Message::Reread`], on any copy of the shard.
-pub fn serve(mut job: ReadJob, snapshot: &dyn View, now: Now) -> Served {
-    let mut notes = Notes::default();
-    let result = match answer(&job, snapshot, now, &mut notes) {
+pub fn serve(job: ReadJob, snapshot: &dyn View, now: Now) -> Served {
+    serve_within(&job, snapshot, now, &mut |_| true).expect("all fits")
+}
+
+/// The same, if `fits` agrees each time that an answer grows which is not cut into pages. If not, it gives the size to expect.
+pub fn serve_within(
+    job: &ReadJob,
+    snapshot: &dyn View,
+    now: Now,
+    fits: &mut dyn FnMut(usize) -> bool,
+) -> std::result::Result<Served, usize> {
+    let (mut notes, mut room) = (Notes::default(), Room { fits, lacked: None });
+    let answer = answer(job, snapshot, now, &mut notes, &mut room);
+    room.lacked.map_or(Ok(()), Err)?;
+    let result = match answer {
         Ok(response) => response.ok_or(Refusal::Unsure),
         Err(Problem::Refused(error)) => Err(error.into()),
         Err(problem) => {
             notes.note(&problem);
+            let mut job = job.clone();
             // A copy that lags would take a consumer for one of another history. So this one is replaced first.
             if matches!((&problem, &job.request), (Problem::Disk(_), Request::Changes(..))) {
                 Err(Refusal::Unsure)
@@ -95,18 +122,24 @@ pub fn serve(mut job: ReadJob, snapshot: &dyn View, now: Now) -> Served {
                 }
                 mark!("a read is passed to another copy");
                 let message = Message::Reread(Box::new(job));
-                return Served { to, message, delay: 0, read_error: notes.read_error };
+                return Ok(Served { to, message, delay: 0, read_error: notes.read_error });
             } else {
                 Err(problem.into_error().into())
             }
         }
     };
     let message = Message::Reply { id: job.id, result };
-    Served { to: job.asker, message, delay: notes.delay, read_error: notes.read_error }
+    Ok(Served { to: job.asker, message, delay: notes.delay, read_error: notes.read_error })
 }
 
 /// `None` if this snapshot cannot answer, but a later one may.
-fn answer(job: &ReadJob, view: &dyn View, now: Now, notes: &mut Notes) -> Result<Option<Response>> {
+fn answer(
+    job: &ReadJob,
+    view: &dyn View,
+    now: Now,
+    notes: &mut Notes,
+    room: &mut Room<'_>,
+) -> Result<Option<Response>> {
     if let Request::Changes(ask, Some((shard, era))) = &job.request {
         return take_stride(view, ask, *shard, *era).map(|stride| Some(Response::Changes(Box::new(stride))));
     }
@@ -132,7 +165,7 @@ fn answer(job: &ReadJob, view: &dyn View, now: Now, notes: &mut Notes) -> Result
         _ if snapshot.header.cold.life.restoring.is_some() => {
             Err(Problem::Refused(being_restored(&job.space)))
         }
-        Request::Read(selection) => snapshot.read(selection),
+        Request::Read(selection) => snapshot.read(selection, room),
         Request::IndexErrors => rows.index_errors().map(|it| Some(Response::IndexErrors(it))),
         Request::Event { id, wait: FOUND_BY_LEADER, .. } => {
             Ok(find_event(rows, snapshot.header, id, None)?.map(Response::Event))

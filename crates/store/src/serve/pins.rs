@@ -12,7 +12,7 @@ use tidewell_model::storage::{HashRange, Scan, SharedView, Table, View};
 use tidewell_model::{ErrorCode, Message, Millis, Name, NodeId, Now};
 
 use super::uploads::Uploads;
-use super::{Notes, Served, Snapshot, log_reads, rows};
+use super::{Notes, Room, Served, Snapshot, log_reads, rows};
 use crate::format::rows::DOCS;
 use crate::format::{Reader, SpacePrefix, successor};
 use crate::problem::{Problem, Result};
@@ -269,7 +269,7 @@ fn documents(
         return Err(being_deleted(space));
     }
     match (Snapshot { rows, header: &header, now, is_last_copy: true, page_bytes: super::pages::PAGE_BYTES })
-        .read(selection)?
+        .read(selection, &mut Room { fits: &mut |_| true, lacked: None })?
     {
         Some(Response::Docs(docs)) => {
             let has_more = docs.more;

@@ -1,7 +1,9 @@
 use tidewell_model::ErrorCode;
+use tidewell_model::message::ReadJob;
 use tidewell_model::request::{Commit, Expect, Request, Response, Selection};
 use tidewell_model::storage::Table;
 use tidewell_model::wave::{DerivedUpdate, IdRange};
+use tidewell_store::serve_within;
 
 use crate::expect;
 use crate::shorthand::*;
@@ -139,4 +141,18 @@ fn direct_writes_cannot_outrun_the_executor_without_bound() {
     world.commit_wave("a", |_| {});
     assert_eq!(world.keys(Table::Queues, "a", 'c'), []);
     world.ok("a", request());
+}
+
+#[test]
+fn a_read_that_outgrows_its_room_stops_there_and_tells_what_it_needs() {
+    let world = &mut World::new(Mode::Warm);
+    let ids = Vec::from_iter((0..30).map(|number| format!("page/{number}")));
+    ids.iter().for_each(|id| _ = world.put("a", id, &format!("{:?}", "x".repeat(99_990))));
+    let request = Request::Read(Selection::Ids(ids.iter().map(|it| id(it)).collect()));
+    let job = ReadJob::on_this_copy(STORE, world.call_id(), Some(name("a")), request);
+    let within = |room| serve_within(&job, &world.disk, world.now, &mut |bytes| bytes <= room);
+    let reads = world.disk.reads.get();
+    let needed = within(250_000).unwrap_err();
+    assert!((2_999_000..3_001_000).contains(&needed) && world.disk.reads.get() - reads <= 5, "{needed}");
+    assert!(within(3_001_000).is_ok());
 }
