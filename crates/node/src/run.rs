@@ -337,6 +337,7 @@ impl Node {
                 machine,
                 shard: self.shard_config(data)?,
                 pending_bytes,
+                budget: self.switchboard.budget.clone(),
             });
             let config = store_host::Config {
                 replica,

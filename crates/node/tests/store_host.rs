@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_executor::{Errand, Executor};
+use tidewell_model::budget::Budget;
 use tidewell_model::cluster::{MapChange, NodeInfo, Role};
 use tidewell_model::feed::Beat;
 use tidewell_model::message::CallId;
@@ -31,6 +32,7 @@ const GATEWAY: NodeId = NodeId(2);
 const SHARD: u64 = 1;
 const LANES: usize = 2;
 const PENDING_BYTES: usize = 1 << 20;
+const BUDGET_BYTES: usize = 200 << 20;
 
 fn store_name() -> Name {
     Name::new("store").unwrap()
@@ -69,6 +71,8 @@ struct Store {
     unsynced: Vec<(u64, Millis)>,
     sync_time: Millis,
     has_stuck_disk: bool,
+    /// Of all entries.
+    logged_bytes: usize,
     largest_entry: usize,
     sent: Vec<(NodeId, Message)>,
     is_engine_quick: Rc<Cell<bool>>,
@@ -101,6 +105,7 @@ impl Store {
         let mut host =
             StoreHost::open(config, Arc::new(log.clone()), engine.clone(), Duration::ZERO).unwrap();
         host.on_map(&MapChange { routes: vec![route()], is_genesis: true, ..MapChange::default() });
+        let budget = Budget::new(BUDGET_BYTES);
         let lane = |index| {
             let lane = LaneId { index, count: LANES };
             let shard = tidewell_store::Config {
@@ -112,7 +117,13 @@ impl Store {
                     tidewell_store::Keyring::new(b"secret", None),
                 )
             };
-            let config = leaders::Config { boot: 1, machine: "machine".into(), shard, pending_bytes };
+            let config = leaders::Config {
+                boot: 1,
+                machine: "machine".into(),
+                shard,
+                pending_bytes,
+                budget: budget.clone(),
+            };
             Lane::new(
                 store_id(),
                 lane,
@@ -130,6 +141,7 @@ impl Store {
             unsynced,
             sync_time: 0,
             has_stuck_disk: false,
+            logged_bytes: 0,
             largest_entry: 0,
             sent,
             is_engine_quick,
@@ -187,6 +199,7 @@ impl Store {
                 self.unsynced.push((batch.token, self.now.mono));
                 for (_, write) in &batch.writes {
                     let LogWrite::Append(entries) = write else { continue };
+                    self.logged_bytes += entries.iter().map(|it| it.data.len()).sum::<usize>();
                     self.largest_entry =
                         entries.iter().map(|it| it.data.len()).fold(self.largest_entry, usize::max);
                 }
@@ -377,4 +390,45 @@ fn writes_that_waited_for_a_turn_go_into_entries_of_their_own_and_only_so_many_a
     let (done, refused) = (replies.iter().flatten().count(), replies.iter().filter(is_overloaded).count());
     assert_eq!((done, refused), (9, 11));
     assert!(store.largest_entry < 5_000_000, "{}", store.largest_entry);
+}
+
+/// With a space in each of 32 shards.
+fn store_of_many_shards() -> (Store, Vec<Name>) {
+    let mut store = Store::with(8 << 20, |_| None);
+    let in_shard = |shard| {
+        let names = (0..).map(|number| Name::new(&format!("s{number}")).unwrap());
+        names.into_iter().find(|it| it.space_hash() >> 59 == shard).unwrap()
+    };
+    for half in [16, 8, 4, 2, 1] {
+        for first in (0..32).step_by(2 * half as usize) {
+            store.host.replicas().split(SHARD + first, (first + half) << 59, SHARD + first + half).unwrap();
+        }
+        store.run();
+    }
+    (store, (0..32).map(in_shard).collect())
+}
+
+#[test]
+fn large_writes_to_many_shards_wait_for_the_nodes_budget_and_let_small_ones_pass() {
+    let (mut store, mut spaces) = store_of_many_shards();
+    let (quiet, value) = (spaces.pop().unwrap(), Json::of(&"x".repeat(1_000_000)));
+    (store.has_stuck_disk, store.logged_bytes) = (true, 0);
+    for number in 0..6 {
+        for space in &spaces {
+            store.send(space, write_of(&format!("file{number}"), Some(value.clone())));
+        }
+        store.pass(20);
+    }
+    store.pass(100);
+    let before = store.logged_bytes;
+    assert!((BUDGET_BYTES / 8..BUDGET_BYTES / 3).contains(&before), "{before}");
+    store.send(&quiet, write());
+    store.pass(50);
+    assert!((before + 1..before + 1_000).contains(&store.logged_bytes));
+    store.has_stuck_disk = false;
+    let replies = [store.run(), store.run(), store.run()].concat();
+    let is_overloaded =
+        |reply: &&_| matches!(reply, Err(Refusal::Error(error)) if error.code == ErrorCode::OverItsShare);
+    let (done, refused) = (replies.iter().flatten().count(), replies.iter().filter(is_overloaded).count());
+    assert!(done + refused == 6 * spaces.len() + 1 && done > 4 * spaces.len(), "{done}, {refused}");
 }

@@ -226,6 +226,7 @@ struct EngineDisk {
     imports: BTreeMap<u64, MemoryImport>,
     imports_fail: bool,
     chunks_imported: u64,
+    most_writes: usize,
     current: MemorySnapshot,
     flushed: MemorySnapshot,
     full: bool,
@@ -321,6 +322,11 @@ impl MemoryEngine {
         std::mem::take(&mut self.0.lock().chunks_imported)
     }
 
+    /// Of one batch.
+    pub fn most_writes(&self) -> usize {
+        self.0.lock().most_writes
+    }
+
     /// Makes imports fail at their end, or work again.
     pub fn fail_imports(&self, failing: bool) {
         self.0.lock().imports_fail = failing;
@@ -359,7 +365,9 @@ impl Engine for MemoryEngine {
         if disk.full {
             return Err(WriteError("injected".into()));
         }
-        batch.iter().flat_map(|piece| piece.writes()).for_each(|write| disk.current.apply(write));
+        let writes = || batch.iter().flat_map(|piece| piece.writes());
+        writes().for_each(|write| disk.current.apply(write));
+        disk.most_writes = disk.most_writes.max(writes().count());
         Ok(())
     }
 

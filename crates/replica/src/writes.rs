@@ -1,6 +1,6 @@
 //! The writes that all groups gather for the log and for the engine between two flushes of the core.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use tidewell_model::storage::{Table, View};
@@ -117,6 +117,10 @@ impl StagedBases {
 #[derive(Default)]
 pub(crate) struct EngineQueue {
     staged: Vec<Staged>,
+    /// As unpacked.
+    pub staged_bytes: usize,
+    /// The groups that have found a batch too large for their entries, each with the number of the first such batch.
+    pub put_off: BTreeMap<ShardId, u64>,
     pub imports: Imports,
     /// A staged row can always be read, so these are older than all staged rows of their keys.
     to_wait: NewDeltas,
@@ -133,7 +137,9 @@ impl EngineQueue {
     /// Takes an entry or a chunk. Entries of other kinds only count toward the next flush.
     pub fn rows(&mut self, data: Bytes) {
         const ENTRY_OVERHEAD_BYTES: usize = 64;
-        self.unflushed_bytes += unpacked_bytes(&data) + ENTRY_OVERHEAD_BYTES;
+        let bytes = unpacked_bytes(&data);
+        self.staged_bytes += bytes;
+        self.unflushed_bytes += bytes + ENTRY_OVERHEAD_BYTES;
         match Parts::of(&data) {
             Some(parts) => {
                 self.staged.extend(parts.map(|(size, part)| Staged::Packed(size, data.slice_ref(part))))
@@ -235,6 +241,7 @@ impl EngineQueue {
         }
         engine.apply(&batch)?;
         self.staged.clear();
+        self.staged_bytes = 0;
         self.writes += 1;
         self.unflushed_since.get_or_insert(now);
         self.flush_is_free = engine.is_ready_for_flush();

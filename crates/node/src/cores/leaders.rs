@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewell_model::budget::Budget;
 use tidewell_model::cluster::MapChange;
 use tidewell_model::load::Versioned;
 use tidewell_model::message::{CallId, ReadJob};
@@ -53,6 +54,8 @@ pub struct Config {
     /// Its `cache_bytes` are for all of this lane's shards together.
     pub shard: tidewell_store::Config,
     pub pending_bytes: usize,
+    /// The node's.
+    pub budget: Budget,
 }
 
 /// A load, with its space as the leader saw it, pending writes included.
@@ -93,7 +96,7 @@ pub struct Leaders<S> {
 }
 
 impl<S: View> Leaders<S> {
-    pub fn new(Config { boot, machine, shard, pending_bytes }: Config) -> Self {
+    pub fn new(Config { boot, machine, shard, pending_bytes, budget }: Config) -> Self {
         let (lane, executors) = (shard.lane.index, Executors::new(shard.node, machine));
         let (packer, applied, admission, now, proposals) = Default::default();
         Self {
@@ -105,6 +108,7 @@ impl<S: View> Leaders<S> {
                 admission,
                 now,
                 pending_bytes,
+                budget,
                 packer,
                 proposals,
             },
@@ -230,7 +234,8 @@ impl<S: View> Leaders<S> {
                     self.around.admission.rations.renew(store, room, me, now);
                 }
                 Item::Applied { session, layer, .. } => {
-                    self.of(session).into_iter().for_each(|led| led.on_applied(layer));
+                    let now = self.around.now.mono;
+                    self.of(session).into_iter().for_each(|led| led.on_applied(layer, now));
                 }
                 Item::Tick { next_at, period, delay } => {
                     self.cadence.on_tick(next_at, period);
@@ -265,7 +270,7 @@ impl<S: View> Leaders<S> {
                 warned_at.into_iter().for_each(|&at| rules.on_nearly_full_disk(at));
                 let held = self.heirlooms.iter_mut().flat_map(|(_, it)| rules.inherit(it)).collect();
                 self.around.admission.on_new_shard(route.range);
-                let mut led = LedShard::new(session, rules, route);
+                let mut led = LedShard::new(session, rules, route, &self.around.budget);
                 led.out.held = held;
                 led.raise_version(&mut self.around, self.cluster_version);
                 led.take_settings(&mut self.around, &self.settings);
@@ -446,6 +451,8 @@ impl<S: View> Leaders<S> {
             self.outgoing.extend(self.around.executors.tick(now).into_iter().map(|to| (to, Message::Probe)));
         }
         self.courier.tick(now);
+        // No news tells that another lane has given bytes back.
+        self.around.admission.unpark();
         for due in Vec::from_iter(self.unopened.extract_if(.., |it| it.again_at <= now)) {
             self.begin(due.session, due.route, due.age_clock);
         }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tidewell_model::budget::Budget;
 use tidewell_model::load::Versioned;
 use tidewell_model::near::{IfQuick, Standpoint};
 use tidewell_model::request::Request;
@@ -14,6 +15,7 @@ use tidewell_model::{DocId, Millis, Name, Now};
 use tidewell_replica::{Claim, Draft, FULL_ENTRY_BYTES, Packer, Pending};
 use tidewell_store::{Action, Admission, Context, Executors, Layers, Output, Shard};
 
+use super::backlog_of_writes::BacklogOfWrites;
 use super::delegation::{Layer, Proposal, Session};
 use super::disk_waits::is_in_memory;
 
@@ -34,6 +36,7 @@ pub(super) struct Surroundings<S> {
     pub now: Now,
     /// Back-pressure sets in above this much that one shard has written here and not applied.
     pub pending_bytes: usize,
+    pub budget: Budget,
     pub packer: Packer,
     pub proposals: Vec<Proposal>,
 }
@@ -50,6 +53,7 @@ pub(super) struct LedShard {
     /// The Raft thread waits to hear that no attempt at a request is under way.
     pub is_winding_down: bool,
     layers: Layers,
+    backlog: BacklogOfWrites,
     /// Since when something has been written, if it has not been sealed.
     written_at: Option<Millis>,
     /// What those writes assume about the time.
@@ -57,9 +61,10 @@ pub(super) struct LedShard {
 }
 
 impl LedShard {
-    pub fn new(session: Session, rules: Shard, route: Route) -> Self {
+    pub fn new(session: Session, rules: Shard, route: Route, budget: &Budget) -> Self {
         let (out, pending) = Default::default();
         Self {
+            backlog: BacklogOfWrites::new(budget, route.range.first),
             session,
             rules,
             route,
@@ -118,6 +123,7 @@ impl LedShard {
                 out: &mut self.out,
             },
         );
+        self.backlog.count(self.pending.bytes(), now.mono);
         let needs_referees = std::mem::take(&mut self.out.needs_referees);
         if self.pending.open_bytes() > 0 || self.rules.has_open_edits() {
             if let Some(stamp) = now.stamp() {
@@ -176,21 +182,26 @@ impl LedShard {
         held.extend((self.out.notes.count > 0).then(|| Action::Keep(self.out.notes.take())));
         let is_awaited = self.pending.sealed_count() >= MAX_LAYERS_IN_FLIGHT / 2
             || !around.admission.is_empty()
-            || self.pending.bytes() >= around.pending_bytes / 2;
+            || self.pending.bytes() >= around.pending_bytes / 2
+            || self.backlog.is_heavy();
         let layer = Layer { session: self.session, lane: around.lane, number, is_awaited };
         let (claim, sealed_at) = (self.claim.take(), around.now.mono);
         let terms = self.rules.change_log_terms();
         around.proposals.push(Proposal { rows, terms, claim, held, layer, is_last, sealed_at });
     }
 
-    pub fn on_applied(&mut self, layer: u64) {
+    pub fn on_applied(&mut self, layer: u64, now: Millis) {
         assert_eq!(layer, self.layers.committed + 1, "layers commit in order");
         self.layers.committed = layer;
         self.pending.drop_applied(layer);
+        self.backlog.count(self.pending.bytes(), now);
     }
 
     pub fn is_congested(&self, pending_bytes: usize) -> bool {
-        self.is_group_congested || self.pending.bytes() >= pending_bytes || self.out.held.len() >= MAX_HELD
+        self.is_group_congested
+            || self.pending.bytes() >= pending_bytes
+            || self.out.held.len() >= MAX_HELD
+            || !self.backlog.has_room()
     }
 
     /// Between rounds.

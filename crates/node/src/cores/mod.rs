@@ -6,6 +6,7 @@
 //! `store_host`, which replicates it and is the output gate: it alone lets out what rests on those writes.
 
 mod arrivals;
+mod backlog_of_writes;
 pub mod backups;
 mod change_logs;
 mod commits;

@@ -13,6 +13,7 @@ use crate::layout::{Layout, Position, Split};
 
 /// What one group applies in one flush, so that a backlog does not hold up the others.
 const APPLY_BYTES: usize = 4 << 20;
+const LITTLE_IN_PENDING: usize = 32;
 pub(super) const SPLITS_KEPT: usize = 16;
 
 impl<T> Group<T> {
@@ -51,6 +52,28 @@ impl<T> Group<T> {
         }
         self.evict(context);
         self.can_apply(context)
+    }
+
+    /// The engine's room is known only between batches. So once a batch is large, only groups with little to apply join it.
+    pub(super) fn is_put_off(&self, context: &mut Context<T>) -> bool {
+        let (most, committed) = (context.config.pending_bytes, self.raft.raft_log.committed);
+        let has_much = || {
+            let due =
+                self.log().cached_after(self.record.applied.index).take_while(|it| it.index <= committed);
+            let mut bytes = 0;
+            due.map(|entry| entry.unpacked_bytes()).any(|more| {
+                bytes += more;
+                bytes > most / LITTLE_IN_PENDING
+            })
+        };
+        let is_put_off = context.engine.staged_bytes >= most && self.can_apply(context) && has_much();
+        if is_put_off {
+            let batch = context.engine.writes();
+            context.engine.put_off.entry(self.id).or_insert(batch);
+        } else {
+            context.engine.put_off.remove(&self.id);
+        }
+        is_put_off
     }
 
     /// Events wait for a leader, so it gets the engine's last room. It has long since stopped taking new work.

@@ -241,7 +241,7 @@ impl<T> Group<T> {
         // A split's child joins the round unmarked, and must not queue itself for the next at every turn.
         self.dirty = true;
         self.propose_writes(context, false);
-        let has_more = self.has_room_to_apply(context) && self.apply(context);
+        let has_more = self.has_room_to_apply(context) && (self.is_put_off(context) || self.apply(context));
         self.advance_leadership(context);
         self.advance_recovery(context);
         self.advance_readiness(context.me());

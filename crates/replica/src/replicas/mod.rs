@@ -366,6 +366,11 @@ impl<E: Engine, T> Replicas<E, T> {
         self.raise_offspring();
         // A split's two records must share the engine's batch, so its child joins the round.
         let mut round = std::mem::take(&mut self.context.dirty);
+        let put_off = &mut self.context.engine.put_off;
+        if !put_off.is_empty() {
+            put_off.retain(|id, _| self.groups.contains_key(id));
+            round.sort_by_key(|id| std::cmp::Reverse(put_off.get(id).copied().unwrap_or(u64::MAX)));
+        }
         while let Some(id) = round.pop() {
             if let Some(group) = self.groups.get_mut(&id) {
                 group.advance(&mut self.context);

@@ -167,6 +167,24 @@ fn many_large_writes_between_two_flushes_still_fit_in_messages() {
     assert_eq!(cluster.nodes[2].disk.engine.get(Table::Data, &key(1, 54)), Ok(Some(value)));
 }
 
+#[test]
+fn large_entries_of_many_groups_go_into_the_engine_a_few_at_a_time() {
+    let mut cluster = Cluster::new(1, 3, 32, |config| config.pending_bytes = 100_000);
+    cluster.run(2_000);
+    let row = |group: u64, n: u64| [((group - 1) * (u64::MAX / 32)).to_be_bytes(), n.to_be_bytes()].concat();
+    for group in 1..=32 {
+        let leader = cluster.leader(group).unwrap();
+        let mut leader = cluster.core(leader).leader(group).unwrap();
+        (0..100).for_each(|n| leader.put(Table::Data, &row(group, u64::MAX - n), &[7; 900]));
+    }
+    cluster.run(1_000);
+    for node in &cluster.nodes {
+        let engine = &node.disk.engine;
+        assert!((1..=32).all(|group| engine.get(Table::Data, &row(group, u64::MAX)).unwrap().is_some()));
+        assert!(engine.most_writes() < 300, "{}", engine.most_writes());
+    }
+}
+
 /// Idle replicas must not burn the processor or the network.
 #[test]
 fn idle_groups_send_and_sync_next_to_nothing() {

@@ -84,6 +84,7 @@ impl SimLanes {
             };
             Executor::new(config, SeededRunner::new(port.world.clone()))
         };
+        let leaders_budget = Budget::new(24 * knobs.pending_bytes);
         let leaders = |lane| {
             let shard = tidewell_store::Config {
                 lane,
@@ -109,6 +110,7 @@ impl SimLanes {
                     machine,
                     shard,
                     pending_bytes: knobs.pending_bytes,
+                    budget: leaders_budget.clone(),
                 }),
                 if_quick(&port.world, knobs.quick_loads_percent),
             )

@@ -11,7 +11,7 @@ use memchr::memmem::Finder;
 use tidewell_model::event::EventId;
 use tidewell_model::feed::{Feed, FeedItem};
 use tidewell_model::message::CallId;
-use tidewell_model::outbox::{OutboxRow, RowPlace};
+use tidewell_model::outbox::{OutboxRow, Parcel, RowPlace};
 use tidewell_model::request::{Request, Response};
 use tidewell_model::subscription::SubscriptionId;
 use tidewell_model::trace::{Fact, Note, Notes};
@@ -192,12 +192,12 @@ impl Audit {
                 let key = (source.clone(), target.clone(), number);
                 agree("an effect has left without its commit", &mut self.makers, key, &leadership);
             }
-            agree(
-                "two effects have one id",
-                &mut self.rows,
-                (source.clone(), target.clone(), row.place),
-                row,
-            );
+            let (wrong, id) = ("two effects have one id", (source.clone(), target.clone(), row.place));
+            if !matches!(row.parcel, Parcel::Knock(_)) {
+                agree(wrong, &mut self.rows, id, row);
+            } else if let Some(whole) = self.rows.get(&id) {
+                assert_eq!(whole.parcel.knock().as_ref(), Some(&row.parcel), "{wrong}: {id:?}");
+            }
         }
     }
 }
