@@ -8,6 +8,7 @@
 mod api;
 mod auth;
 mod backend;
+mod bounds;
 mod calls;
 mod compiler;
 mod counted;
@@ -72,7 +73,7 @@ pub struct Config {
     pub token_key: TokenKey,
     pub allow_faults: bool,
     pub allowed_origins: Vec<AllowedOrigin>,
-    /// The node's `--memory`, which the bounds on watches grow with.
+    /// The node's `--memory`, which the bound on watches and waiting requests grows with.
     pub memory_bytes: usize,
 }
 
@@ -94,13 +95,14 @@ pub struct Gateway {
 impl Gateway {
     /// `/metrics` shows what is in `registry`, and the gateway's own.
     pub fn new(config: Config, backend: Arc<dyn Backend>, registry: Registry) -> Arc<Self> {
-        let watches = Arc::new(live::Watches::beside(config.memory_bytes));
+        let bounds = bounds::Bounds::beside(config.memory_bytes);
+        let watches = Arc::new(live::Watches::within(&bounds));
         Arc::new(Self {
             allow_faults: config.allow_faults,
             tokens: auth::Verifier::new(config.token_key),
             calls: calls::Calls::new(config.boot, backend.clone()),
             floods: floods::Floods::default(),
-            memory: http::BodyMemory::default(),
+            memory: http::BodyMemory::beside(&bounds),
             compiler: compiler::Compiler::new(),
             metrics: metrics::Metrics::new(registry, watches.clone()),
             origins: http::Origins(config.allowed_origins),

@@ -2,7 +2,7 @@
 //!
 //! A body is charged as its bytes arrive, so that announcing a large one reserves nothing. Small
 //! bodies are free: the bound on connections covers them, and they go on when large ones are refused.
-//! A WebSocket carries many at once, so those beyond its allowance have a second bound.
+//! A WebSocket carries many at once, so those beyond its allowance share [another bound](Bounds) with watches.
 //! A space gets only a share of the whole, so its slow clients cannot shut out other spaces'.
 
 use std::hash::{BuildHasher, RandomState};
@@ -17,11 +17,10 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::bad_request;
 use super::strangers::{Place, Strangers, displaced};
+use crate::bounds::{Bounds, Use};
 
 const MEMORY_BYTES: usize = 128 << 20;
 pub(super) const SHARE_BYTES: usize = 32 << 20;
-const SMALL_MEMORY_BYTES: usize = 512 << 20;
-const SMALL_SHARE_BYTES: usize = 128 << 20;
 const SHARES: usize = 1024;
 /// How many messages may be arriving without a charge, at most one for each share.
 const OVERDRAFTS: usize = 4;
@@ -38,7 +37,7 @@ pub struct BodyMemory {
     whole: Arc<Semaphore>,
     /// Spaces are spread over these by a hash that clients cannot predict.
     shares: Vec<Arc<Semaphore>>,
-    small_whole: Arc<Semaphore>,
+    small_whole: Bounds,
     small_shares: Vec<Arc<Semaphore>>,
     hasher: RandomState,
     strangers: Strangers,
@@ -46,23 +45,21 @@ pub struct BodyMemory {
     overdraft_of_share: Vec<Arc<Semaphore>>,
 }
 
-impl Default for BodyMemory {
-    fn default() -> Self {
+impl BodyMemory {
+    pub fn beside(bounds: &Bounds) -> Self {
         let of_each_share = |permits| (0..SHARES).map(|_| Arc::new(Semaphore::new(permits))).collect();
         Self {
             whole: Arc::new(Semaphore::new(MEMORY_BYTES)),
             shares: of_each_share(SHARE_BYTES),
-            small_whole: Arc::new(Semaphore::new(SMALL_MEMORY_BYTES)),
-            small_shares: of_each_share(SMALL_SHARE_BYTES),
+            small_whole: bounds.shared_with(Use::Sockets),
+            small_shares: of_each_share(bounds.of_space()),
             hasher: RandomState::new(),
             strangers: Strangers::default(),
             overdrafts: Arc::new(Semaphore::new(OVERDRAFTS)),
             overdraft_of_share: of_each_share(1),
         }
     }
-}
 
-impl BodyMemory {
     pub fn account<'a>(&'a self, space: &'a str) -> Account<'a> {
         Account { memory: self, space, tenant: None }
     }
@@ -79,9 +76,11 @@ pub struct Account<'a> {
 pub type Charge = [OwnedSemaphorePermit; 2];
 
 fn take(from: &Arc<Semaphore>, bytes: usize, of_what: &str) -> Result<OwnedSemaphorePermit, ApiError> {
-    let refusal =
-        |_| ApiError::new(ErrorCode::Overloaded, format!("the node is carrying too many {of_what}"));
-    from.clone().try_acquire_many_owned(bytes as u32).map_err(refusal)
+    from.clone().try_acquire_many_owned(bytes as u32).map_err(|_| too_many(of_what))
+}
+
+fn too_many(of_what: &str) -> ApiError {
+    ApiError::new(ErrorCode::Overloaded, format!("the node is carrying too many {of_what}"))
 }
 
 /// The charge ends when the last holder drops the bytes.
@@ -126,7 +125,10 @@ impl Account<'_> {
     pub fn charge_small(self, bytes: usize) -> Result<Charge, ApiError> {
         const SMALL: &str = "waiting requests and untaken answers";
         let (share, whole) = (&self.memory.small_shares[self.share()], &self.memory.small_whole);
-        Ok([take(share, bytes, SMALL)?, take(whole, bytes, SMALL)?])
+        if !whole.has_room_for(bytes) {
+            return Err(too_many(SMALL));
+        }
+        Ok([take(share, bytes, SMALL)?, take(whole.for_sockets(), bytes, SMALL)?])
     }
 
     /// What one more of its replies should take at most, if it may be of any size. However many go untaken, some room stays
@@ -381,7 +383,7 @@ mod tests {
 
     #[test]
     fn untaken_replies_hold_up_only_their_own_spaces_large_ones() {
-        let memory = BodyMemory::default();
+        let memory = BodyMemory::beside(&Bounds::default());
         let hold = |space: &str, bytes| memory.account(space).hold(vec![0; bytes]);
         let untaken = hold("slow", SHARE_BYTES).unwrap();
         assert_eq!(hold("slow", FREE_BYTES + 1).unwrap_err().code, ErrorCode::Overloaded);
@@ -393,7 +395,7 @@ mod tests {
 
     #[test]
     fn a_body_that_is_larger_than_a_share_arrives_but_leaves_none_of_it() {
-        let (memory, mut tab) = (BodyMemory::default(), Tab::default());
+        let (memory, mut tab) = (BodyMemory::beside(&Bounds::default()), Tab::default());
         (0..48).for_each(|_| tab.add(memory.account("a"), 1 << 20).unwrap());
         assert!(memory.account("a").hold(vec![0; FREE_BYTES + 1]).is_err());
         assert_eq!(memory.whole.available_permits(), MEMORY_BYTES - (48 << 20));
@@ -401,7 +403,7 @@ mod tests {
 
     #[test]
     fn all_spaces_together_stay_within_the_whole() {
-        let memory = BodyMemory::default();
+        let memory = BodyMemory::beside(&Bounds::default());
         let held =
             (0..20).filter_map(|space| memory.account(&space.to_string()).hold(vec![0; SHARE_BYTES]).ok());
         assert_eq!(held.collect::<Vec<_>>().len(), MEMORY_BYTES / SHARE_BYTES);

@@ -8,9 +8,9 @@ use tidewell_model::watch::{ChannelId, Continuation, Position, Push, Target, Tar
 use tidewell_model::{ApiError, DocId, ErrorCode, HashMap, Name, NodeId, Seq, Tenant, mark};
 use tokio::sync::Notify;
 
-use super::bounds::Bounds;
 use super::line::Lines;
 use super::topic::{Entry, ReaderId, Topic};
+use crate::bounds::Bounds;
 
 const TOPIC_BYTES: usize = 2_048;
 const READER_BYTES: usize = 512;
@@ -144,8 +144,8 @@ impl Hub {
 
     pub fn join(&mut self, space: &Name, key: TopicKey) -> Result<(TopicId, ReaderId), ApiError> {
         let known = self.spaces.get(space);
-        if self.counts.bytes >= self.bounds.of_all
-            || known.is_some_and(|space| space.bytes >= self.bounds.of_space)
+        if self.counts.bytes >= self.bounds.of_all()
+            || known.is_some_and(|space| space.bytes >= self.bounds.of_space())
         {
             return Err(overloaded());
         }
@@ -216,6 +216,7 @@ impl Hub {
         space.holding.remove(&id);
         space.bytes -= bytes;
         self.counts.bytes -= bytes;
+        self.bounds.note(self.counts.bytes);
         self.counts.topics -= 1;
         let mut unused = brief.targets.to_vec();
         unused.retain(|target| {
@@ -242,6 +243,7 @@ impl Hub {
         let before = std::mem::replace(&mut slot.bytes, memory(topic));
         space.bytes = space.bytes + slot.bytes - before;
         self.counts.bytes = self.counts.bytes + slot.bytes - before;
+        self.bounds.note(self.counts.bytes);
         let began_holding = match topic.held_through() {
             Some(_) => space.holding.insert(id),
             None => {
@@ -381,7 +383,11 @@ mod tests {
     use tidewell_model::Json;
     use tidewell_model::load::Versioned;
 
+    use super::super::query_hub::QueryHub;
     use super::*;
+    use crate::bounds::Use;
+    use crate::http::BodyMemory;
+    use tidewell_model::request::QueryCall;
 
     /// How many of twenty watches with these targets outlast a commit of 6 MB.
     fn outlasting(ids: &[String], prefixes: &[&str]) -> usize {
@@ -442,8 +448,36 @@ mod tests {
             (0..).take_while(|&it| hub.join(&space(it), (Some(it), targets.clone())).is_ok()).count()
         };
         for spaces in [1, 8] {
-            let [small, usual, large] = [256 << 20, 1 << 30, 4 << 30].map(|it| taken(it, spaces));
-            assert!(small == usual && large.abs_diff(4 * usual) < 4, "{small}, {usual}, {large}");
+            let [small, usual, large] = [512 << 20, 1 << 30, 4 << 30].map(|it| taken(it, spaces));
+            assert!(
+                usual.abs_diff(2 * small) < 2 && large.abs_diff(4 * usual) < 4,
+                "{small}, {usual}, {large}"
+            );
+        }
+    }
+
+    #[test]
+    fn watches_queries_and_sockets_share_one_bound_and_none_shuts_another_out() {
+        const MIB: usize = 1 << 20;
+        let space = |number: u64| Name::new(&format!("s{}", number % 64)).unwrap();
+        let targets = Arc::from_iter((0..1_000).map(|it| Target::Prefix(format!("{it:0500}").into())));
+        let args = Json::of(&"x".repeat(20_000));
+        let call = QueryCall { program: space(0), name: space(0), args, user: "ada".into() };
+        for first in 0..3 {
+            let bounds = Bounds::beside(128 * MIB);
+            let (mut hub, mut charges) = (Hub::within(bounds.clone()), Vec::new());
+            let mut queries = QueryHub::within(bounds.shared_with(Use::Queries));
+            let sockets = BodyMemory::beside(&bounds);
+            for turn in first..first + 3 {
+                (0..).find(|&it| match turn % 3 {
+                    0 => hub.join(&space(it), (Some(it), targets.clone())).is_err(),
+                    1 => queries.add(&space(it), call.clone()).is_err(),
+                    _ => sockets.account(&space(it)).charge_small(MIB).map(|it| charges.push(it)).is_err(),
+                });
+            }
+            let mut taken = [hub.counts.bytes / MIB, queries.counts.bytes / MIB, charges.len()];
+            taken.rotate_left(first);
+            assert!(matches!(taken, [160..=162, 20..=22, 20..=22]), "{taken:?}");
         }
     }
 

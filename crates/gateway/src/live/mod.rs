@@ -15,7 +15,6 @@
 //!
 //! Pushes and results wait in the `inbox` for the first of the `writers`, which also makes all those calls.
 
-mod bounds;
 mod goals;
 mod hub;
 mod inbox;
@@ -43,6 +42,7 @@ use tidewell_model::subscription::WatchId;
 use tidewell_model::{ApiError, ErrorCode, Name, Seq};
 
 use crate::Gateway;
+use crate::bounds::{Bounds, Use};
 use crate::calls::{Calls, unavailable};
 pub use inbox::News;
 pub use query_watcher::QueryWatcher;
@@ -91,10 +91,9 @@ pub async fn keep_up(gateway: Arc<Gateway>) {
 pub struct Watches(Mutex<hub::Hub>, Mutex<query_hub::QueryHub>, Mutex<inbox::Inbox>);
 
 impl Watches {
-    /// For a node with this `--memory`.
-    pub fn beside(memory_bytes: usize) -> Self {
-        let bounds = bounds::Bounds::beside(memory_bytes);
-        Self(hub::Hub::within(bounds).into(), query_hub::QueryHub::within(bounds).into(), Mutex::default())
+    pub fn within(bounds: &Bounds) -> Self {
+        let queries = query_hub::QueryHub::within(bounds.shared_with(Use::Queries));
+        Self(hub::Hub::within(bounds.shared_with(Use::Watches)).into(), queries.into(), Mutex::default())
     }
 
     pub fn tell(&self, news: News) {

@@ -15,11 +15,11 @@ use tidewell_model::subscription::{
 use tidewell_model::{ApiError, BootId, DocId, HashMap, Name, NodeId, Seq, Tenant, mark};
 use tokio::sync::Notify;
 
-use super::bounds::Bounds;
 use super::goals::Goals;
 use super::hub::{Counts, overloaded};
 use super::query_memory::{HeldResult, Need, QueryMemory, Usage};
 use super::topic::{DocText, Entry, Update};
+use crate::bounds::Bounds;
 
 const WATCH_BYTES: usize = 1_024;
 /// An order asks for watches that count for this much. The holder's thread does nothing else while it takes one.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use tidewell_model::subscription::WatchId;
 use tidewell_model::{HashMap, Name};
 
-use super::bounds::Bounds;
+use crate::bounds::Bounds;
 
 /// What one watch takes.
 #[derive(Clone, Copy, Default)]
@@ -69,6 +69,7 @@ impl QueryMemory {
             *holders += 1;
         }
         self.bytes = self.bytes + taken - freed;
+        self.bounds.note(self.bytes);
         share.bytes = share.bytes + taken - freed;
         if share.bytes == 0 {
             self.shares.remove(space);
@@ -76,11 +77,11 @@ impl QueryMemory {
     }
 
     fn full_share(&self, space: &Name, need: Need) -> Option<&Share> {
-        self.shares.get(space).filter(|share| share.bytes >= self.bounds.of_space / 4 * need as usize)
+        self.shares.get(space).filter(|share| share.bytes >= self.bounds.of_space() / 4 * need as usize)
     }
 
     pub fn has_room(&self, space: &Name, need: Need) -> bool {
-        self.bytes < self.bounds.of_all / 4 * need as usize && self.full_share(space, need).is_none()
+        self.bytes < self.bounds.of_all() / 4 * need as usize && self.full_share(space, need).is_none()
     }
 
     /// The watch that has held a result the longest: in the space if that is full, and otherwise in the largest.
