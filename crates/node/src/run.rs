@@ -46,6 +46,8 @@ use crate::{Options, https, lanes, marker, store};
 
 /// The budget for work under way has this much, and a sixteenth of `--memory`. The limits of one run or read do not depend on that.
 const LEAST_FOR_WORK: usize = 192 << 20;
+/// Runs may grow by this much together, and a quarter of `--memory`.
+const LEAST_FOR_GROWTH: usize = 128 << 20;
 
 /// A variable that a node sets for its own next start.
 const PAUSES_FIRST: &str = "TIDEWELL_PAUSES_FIRST";
@@ -258,6 +260,7 @@ impl Node {
         let eighth = self.memory().1 / 8;
         Sandbox::new(tidewell_sandbox::Config {
             code_cache_bytes: eighth + self.options.code_memory.as_u64() as usize,
+            growing_bytes: LEAST_FOR_GROWTH + self.options.memory.as_u64() as usize / 4,
             paused_bytes: 3 * eighth - self.trail_bytes(),
             ..tidewell_sandbox::Config::new(self.secrets.random_seed(), threads)
         })

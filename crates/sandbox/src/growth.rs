@@ -1,63 +1,109 @@
-//! Lets one of a runner's runs at a time grow large, in the order in which they asked.
+//! Lets only so many runs grow at once, in the order in which they asked. Runs that were admitted small could otherwise all grow.
+//!
+//! A run first needs its runner's one turn, then one of the node's seats for medium runs, and then one of its few for large runs.
+//! It waits only for a later one of these than it has, so none waits in a circle.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use crate::mailbox::{Mailbox, Size};
+use parking_lot::Mutex;
+use tidewell_model::limits::RUN_MEMORY_BYTES;
 
+/// Any run may grow by this much.
+pub const SMALL_BYTES: usize = 2 << 20;
+const MEDIUM_BYTES: usize = 8 << 20;
+/// So one run that loops keeps no other waiting.
+const LEAST_SEATS: usize = 2;
 /// A run loses its turn, or its place in line, if the executor leaves it paused for this long.
 const PATIENCE: Duration = Duration::from_millis(500);
 
-#[derive(Default)]
+/// A turn, or a place in line for one, with when its run was last seen. Dropping it gives that up.
+type Ticket = Arc<Mutex<Instant>>;
+
 pub struct Turns {
-    /// Its memory is not counted with the paused runs', so that it keeps no small run from starting.
-    /// It gives up its turn when it blocks.
-    large: Option<Place>,
-    line: VecDeque<Place>,
-}
-
-struct Place {
-    run: Weak<Mailbox>,
-    last_seen: Instant,
-}
-
-impl Place {
-    fn is_of(&self, run: &Arc<Mailbox>) -> bool {
-        self.run.as_ptr() == Arc::as_ptr(run)
-    }
-
-    fn is_kept(&self, size: Size, now: Instant) -> bool {
-        now - self.last_seen < PATIENCE && self.run.upgrade().is_some_and(|run| run.lock().size == size)
-    }
+    most: usize,
+    taken: Vec<Weak<Mutex<Instant>>>,
+    line: VecDeque<Weak<Mutex<Instant>>>,
 }
 
 impl Turns {
-    /// Returns false while the run has to wait.
-    pub fn may_go_on(&mut self, run: &Arc<Mailbox>, now: Instant) -> bool {
-        let size = run.lock().size;
-        if size == Size::Small || size == Size::MayGrow && self.large.as_ref().is_some_and(|it| it.is_of(run))
-        {
+    pub fn new(most: usize) -> Self {
+        Self { most, taken: Vec::new(), line: VecDeque::new() }
+    }
+
+    fn admits(&mut self, ticket: &mut Option<Ticket>, now: Instant) -> bool {
+        let ticket = ticket.get_or_insert_with(|| Arc::new(Mutex::new(now)));
+        let is_it = |other: &Weak<_>| other.as_ptr() == Arc::as_ptr(ticket);
+        *ticket.lock() = now;
+        if self.taken.iter().any(is_it) {
             return true;
         }
-        run.lock().size = Size::WaitingToGrow;
-        match self.line.iter_mut().find(|place| place.is_of(run)) {
-            Some(place) => place.last_seen = now,
-            None => self.line.push_back(Place { run: Arc::downgrade(run), last_seen: now }),
+        let is_kept =
+            |it: &Weak<Mutex<Instant>>| it.upgrade().is_some_and(|seen| now - *seen.lock() < PATIENCE);
+        self.taken.retain(is_kept);
+        self.line.retain(is_kept);
+        let place = self.line.iter().position(is_it).unwrap_or_else(|| {
+            self.line.push_back(Arc::downgrade(ticket));
+            self.line.len() - 1
+        });
+        let has_room = self.taken.len() + place < self.most;
+        self.taken.extend(has_room.then(|| self.line.remove(place)).flatten());
+        has_room
+    }
+}
+
+/// Those of a node.
+pub struct Seats {
+    medium: Mutex<Turns>,
+    large: Mutex<Turns>,
+}
+
+impl Seats {
+    pub fn within(bytes: usize) -> Self {
+        let of_size = |each: usize| Mutex::new(Turns::new((bytes / 2 / each).max(LEAST_SEATS)));
+        Self { medium: of_size(MEDIUM_BYTES), large: of_size(RUN_MEMORY_BYTES) }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// It may grow by this much in all.
+    Allowed(usize),
+    BehindItsRunners,
+    BehindOtherThreads,
+}
+
+/// Those of one run, from when it asks to grow until it blocks.
+#[derive(Default)]
+pub struct Tickets {
+    turn: Option<Ticket>,
+    medium: Option<Ticket>,
+    large: Option<Ticket>,
+}
+
+impl Tickets {
+    pub fn ask(&mut self, bytes: usize, own: &mut Turns, seats: &Seats, now: Instant) -> Verdict {
+        if !own.admits(&mut self.turn, now) {
+            (self.medium, self.large) = (None, None);
+            return Verdict::BehindItsRunners;
         }
-        while self.line.pop_front_if(|first| !first.is_kept(Size::WaitingToGrow, now)).is_some() {}
-        if self.large.as_ref().is_some_and(|it| it.is_kept(Size::MayGrow, now)) {
-            return false;
+        if self.large.is_none() && !seats.medium.lock().admits(&mut self.medium, now) {
+            return Verdict::BehindOtherThreads;
+        } else if bytes <= MEDIUM_BYTES {
+            return Verdict::Allowed(MEDIUM_BYTES);
         }
-        let Some(place) = self.line.pop_front_if(|first| first.is_of(run)) else { return false };
-        self.large = Some(place);
-        run.lock().size = Size::MayGrow;
-        true
+        self.note_slice(now);
+        if !seats.large.lock().admits(&mut self.large, now) {
+            return Verdict::BehindOtherThreads;
+        }
+        self.medium = None;
+        Verdict::Allowed(RUN_MEMORY_BYTES)
     }
 
     /// Its own slice is no pause, however long the thread was off its core.
-    pub fn note_slice(&mut self, run: &Arc<Mailbox>, end: Instant) {
-        self.large.iter_mut().filter(|it| it.is_of(run)).for_each(|it| it.last_seen = end);
+    pub fn note_slice(&self, end: Instant) {
+        [&self.turn, &self.medium, &self.large].into_iter().flatten().for_each(|seen| *seen.lock() = end);
     }
 }
 
@@ -65,21 +111,30 @@ impl Turns {
 mod tests {
     use super::*;
 
-    fn asking() -> Arc<Mailbox> {
-        let run = Arc::new(Mailbox::default());
-        run.lock().size = Size::WaitingToGrow;
-        run
+    #[test]
+    fn a_run_that_waits_to_grow_goes_before_those_that_ask_later() {
+        let (mut turns, now) = (Turns::new(1), Instant::now());
+        let mut runs = [None, None, None, None];
+        assert_eq!([0, 1].map(|run| turns.admits(&mut runs[run], now)), [true, false]);
+        runs[0] = None;
+        assert_eq!([2, 1, 2].map(|run| turns.admits(&mut runs[run], now)), [false, true, false]);
+        runs[1] = None;
+        // The third is no longer resumed, and must not hold the line up for good.
+        assert_eq!([now, now + PATIENCE].map(|at| turns.admits(&mut runs[3], at)), [false, true]);
     }
 
     #[test]
-    fn a_run_that_waits_to_grow_goes_before_those_that_ask_later() {
-        let (mut turns, now) = (Turns::default(), Instant::now());
-        let [first, second, third, fourth] = [(); 4].map(|()| asking());
-        assert_eq!([&first, &second].map(|run| turns.may_go_on(run, now)), [true, false]);
-        drop(first);
-        assert_eq!([&third, &second, &third].map(|run| turns.may_go_on(run, now)), [false, true, false]);
-        drop(second);
-        // The third is no longer resumed, and must not hold the line up for good.
-        assert_eq!([now, now + PATIENCE].map(|at| turns.may_go_on(&fourth, at)), [false, true]);
+    fn runs_of_many_threads_grow_within_the_nodes_bytes_and_all_get_their_turn() {
+        let (seats, now) = (Seats::within(384 << 20), Instant::now());
+        let wanted = |thread: usize| [3 << 20, 60 << 20][thread % 2];
+        let mut runs = Vec::from_iter((0..128).map(|it| (wanted(it), Turns::new(1), Tickets::default())));
+        while !runs.is_empty() {
+            let verdicts =
+                Vec::from_iter(runs.iter_mut().map(|(bytes, own, it)| it.ask(*bytes, own, &seats, now)));
+            let allowed = |it: &Verdict| if let Verdict::Allowed(bytes) = *it { bytes } else { 0 };
+            assert!((1..=384 << 20).contains(&verdicts.iter().map(allowed).sum::<usize>()));
+            let mut verdicts = verdicts.iter();
+            runs.retain(|_| allowed(verdicts.next().unwrap()) == 0);
+        }
     }
 }

@@ -61,6 +61,8 @@ pub struct Config {
     pub code_cache_bytes: usize,
     /// No run starts while those that are paused hold more memory than this.
     pub paused_bytes: usize,
+    /// What the runs of all threads may grow by beyond that, while they run.
+    pub growing_bytes: usize,
     pub compiling: Compiling,
     /// How many pieces of machine code are kept. A module gets one each time that more of it is hot.
     pub pieces_of_code: usize,
@@ -73,6 +75,7 @@ impl Config {
             threads,
             code_cache_bytes: 128 << 20,
             paused_bytes: 256 << 20,
+            growing_bytes: usize::MAX,
             compiling: Compiling::WhenHot,
             pieces_of_code: MAX_PIECES,
         }
@@ -91,6 +94,7 @@ struct Shared {
     config: Config,
     blueprint: machine::Blueprint,
     modules: course::Modules,
+    seats: growth::Seats,
     hot: hot::Hot,
     ticker: ticker::Ticker,
     workers: Arc<compile::Workers>,
@@ -103,8 +107,19 @@ impl Sandbox {
         let blueprint = machine::Blueprint::new(config.secret, made::Kept::new(config.code_cache_bytes / 8))?;
         let ticker = ticker::Ticker::start(blueprint.engine())?;
         let modules = course::Modules::new(config.code_cache_bytes);
+        let seats = growth::Seats::within(config.growing_bytes);
         let (hot, workers, renewals, pools) = Default::default();
-        Ok(Self(Arc::new(Shared { config, blueprint, modules, hot, ticker, workers, renewals, pools })))
+        Ok(Self(Arc::new(Shared {
+            config,
+            blueprint,
+            modules,
+            seats,
+            hot,
+            ticker,
+            workers,
+            renewals,
+            pools,
+        })))
     }
 
     /// Strips the source's types, and evaluates it under a run's limits to find what it exports.

@@ -58,7 +58,9 @@ pub struct Letters {
     /// What the host kept for the run when it last asked a question.
     pub held_bytes: usize,
     pub fiber_stack: FiberStack,
-    pub size: Size,
+    /// What it has asked to grow by in all, and what it may, since it last blocked. See [`crate::growth`].
+    pub wanted_bytes: usize,
+    pub allowed_bytes: usize,
     pub stage: Stage,
     /// The module's top level has turned out to be part of each run.
     pub owes_evaluation: bool,
@@ -71,15 +73,6 @@ pub enum Stage {
     Evaluating,
     #[default]
     Running,
-}
-
-/// A runner lets one run at a time grow large, or runs that were admitted small could all grow at once.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub enum Size {
-    #[default]
-    Small,
-    WaitingToGrow,
-    MayGrow,
 }
 
 struct LentHost(NonNull<dyn Host>);
@@ -134,15 +127,9 @@ pub async fn end_slice() {
     poll_fn(|_| if mem::replace(&mut has_paused, true) { Poll::Ready(()) } else { Poll::Pending }).await
 }
 
-pub async fn wait_to_grow(mailbox: &Mailbox) {
-    poll_fn(|_| match &mut mailbox.lock().size {
-        Size::MayGrow => Poll::Ready(()),
-        size => {
-            *size = Size::WaitingToGrow;
-            Poll::Pending
-        }
-    })
-    .await
+pub async fn wait_to_grow(mailbox: &Mailbox, bytes: usize) {
+    mailbox.lock().wanted_bytes = bytes;
+    poll_fn(|_| if bytes <= mailbox.lock().allowed_bytes { Poll::Ready(()) } else { Poll::Pending }).await
 }
 
 pub async fn wait_for_answer(mailbox: &Mailbox) {

@@ -14,8 +14,9 @@ use tidewell_model::{CodeHash, HashSet};
 
 use crate::calls::{Ending, Job, Task, exceeded};
 use crate::cpu_meter::{CpuMeter, thread_cpu_time};
+use crate::growth::Verdict;
 use crate::machine::Pool;
-use crate::mailbox::{self, Mailbox, Size, Stage};
+use crate::mailbox::{self, Mailbox, Stage};
 use crate::{Shared, abi, course, growth, ticker};
 
 /// A run gives way at the first tick after this long.
@@ -28,6 +29,9 @@ const FORGIVEN_BEYOND_ONE_IN: u32 = 10;
 pub(crate) const CHEAP_RUN: Duration = Duration::from_micros(100);
 /// About what a small paused run keeps resident: its machine, and its fiber's stack.
 pub(crate) const PAUSED_RUN_BYTES: usize = 640 << 10;
+/// A thread that only waits for others' runs to end should leave them its core.
+const WAITS_BEFORE_A_NAP: u32 = 4;
+const NAP: Duration = Duration::from_micros(200);
 
 /// Compiling, with a top level that can be reused, has a limit of its own, since only a run that finds the cache cold does it.
 const COMPILE_CPU: Duration = Duration::from_secs(20);
@@ -42,6 +46,8 @@ pub struct SandboxRunner {
     meter: CpuMeter,
     paused_bytes: Arc<AtomicUsize>,
     turns: growth::Turns,
+    /// How often runs have had to wait for other threads since any has run here.
+    waits_in_vain: u32,
 }
 
 /// A run that has not ended. Dropping it ends it, and none of its code runs again.
@@ -57,6 +63,7 @@ pub struct Paused {
     /// What deep calls have added to its stacks.
     stack_bytes: usize,
     hold: Option<MemoryHold>,
+    tickets: growth::Tickets,
 }
 
 /// A paused run's part of its runner's memory.
@@ -97,7 +104,8 @@ impl SandboxRunner {
             limits_cpu: true,
             meter: CpuMeter::new(Instant::now()),
             paused_bytes: Arc::default(),
-            turns: growth::Turns::default(),
+            turns: growth::Turns::new(1),
+            waits_in_vain: 0,
         }
     }
 
@@ -126,15 +134,39 @@ impl SandboxRunner {
                 was_forgiven: false,
                 stack_bytes: 0,
                 hold: None,
+                tickets: Default::default(),
             },
             host,
         )
     }
 
+    /// False while the run has to wait to grow.
+    fn may_go_on(&mut self, run: &mut Paused, now: Instant) -> bool {
+        let mut letters = run.mailbox.lock();
+        if letters.wanted_bytes > 0 {
+            match run.tickets.ask(letters.wanted_bytes, &mut self.turns, &self.shared.seats, now) {
+                Verdict::Allowed(bytes) => letters.allowed_bytes = bytes,
+                Verdict::BehindItsRunners => {
+                    letters.allowed_bytes = 0;
+                    return false;
+                }
+                Verdict::BehindOtherThreads => {
+                    self.waits_in_vain += 1;
+                    if self.waits_in_vain.is_multiple_of(WAITS_BEFORE_A_NAP) {
+                        std::thread::sleep(NAP);
+                    }
+                    return false;
+                }
+            }
+        }
+        self.waits_in_vain = 0;
+        true
+    }
+
     fn hold_for(&self, run: &Paused) -> MemoryHold {
         let letters = run.mailbox.lock();
         let own = letters.grown_bytes + letters.held_bytes + run.stack_bytes;
-        let bytes = PAUSED_RUN_BYTES + if letters.size == Size::MayGrow { 0 } else { own };
+        let bytes = PAUSED_RUN_BYTES + if letters.allowed_bytes > 0 { 0 } else { own };
         self.paused_bytes.fetch_add(bytes, Relaxed);
         MemoryHold { total: self.paused_bytes.clone(), bytes }
     }
@@ -178,7 +210,7 @@ impl Runner for SandboxRunner {
 
     fn resume(&mut self, mut run: Paused, host: &mut dyn Host) -> Step<Paused> {
         let began = Instant::now();
-        if !self.turns.may_go_on(&run.mailbox, began) {
+        if !self.may_go_on(&mut run, began) {
             run.hold = Some(self.hold_for(&run));
             return Step::Preempted(run);
         }
@@ -187,7 +219,7 @@ impl Runner for SandboxRunner {
         let halt = self.shared.ticker.during(&self.flag, began, || run.advance(host, began + SLICE));
         let took = began.elapsed();
         self.time_spent += took;
-        self.turns.note_slice(&run.mailbox, began + took);
+        run.tickets.note_slice(began + took);
         let without_loads = took.saturating_sub(host.time_loading() - loaded_before);
         let cpu_took = self.meter.end(began + took, took, thread_cpu_time).min(without_loads);
         // A question is put again after each wait, and how often depends on the cache and the loads. So only the
@@ -204,7 +236,8 @@ impl Runner for SandboxRunner {
             Halt::Ended(_) if owes && is_over => Step::Preempted,
             Halt::Ended(ending) => return run.finish(ending),
             Halt::Blocked | Halt::StillBlocked => {
-                run.mailbox.lock().size = Size::Small;
+                let letters = &mut *run.mailbox.lock();
+                (letters.wanted_bytes, letters.allowed_bytes, run.tickets) = Default::default();
                 Step::Blocked
             }
             Halt::Preempted => Step::Preempted,

@@ -30,8 +30,6 @@ use crate::hot::Compiled;
 use crate::made::Kept;
 use crate::mailbox::{self, Mailbox};
 
-/// To grow by more than this, a run waits for its turn.
-const SMALL_GROWTH_BYTES: usize = 2 << 20;
 const WASM_PAGE: usize = 1 << 16;
 
 /// What all machines are made from.
@@ -359,8 +357,8 @@ impl ResourceLimiterAsync for State {
             run.failure.get_or_insert_with(out_of_memory);
             wasmtime::bail!("the run has failed");
         }
-        if grown > SMALL_GROWTH_BYTES {
-            mailbox::wait_to_grow(&run.mailbox).await;
+        if grown > crate::growth::SMALL_BYTES {
+            mailbox::wait_to_grow(&run.mailbox, grown).await;
         }
         run.mailbox.lock().grown_bytes = grown;
         Ok(true)

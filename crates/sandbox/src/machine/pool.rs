@@ -149,7 +149,7 @@ mod tests {
     use super::*;
     use crate::calls::{Job, Task};
     use crate::machine::Export;
-    use crate::mailbox::{Mailbox, Size};
+    use crate::mailbox::Mailbox;
     use crate::{Config, Sandbox, course};
 
     fn job(code: Arc<Code>) -> Job {
@@ -172,7 +172,7 @@ mod tests {
 
     fn drop_a_run_after(slice: Duration, pool: &Arc<Pool>, code: Arc<Code>) {
         let mailbox = Arc::new(Mailbox::default());
-        mailbox.lock().size = Size::MayGrow;
+        mailbox.lock().allowed_bytes = usize::MAX;
         mailbox.lock().slice_end = Some(Instant::now() + slice);
         let run = std::pin::pin!(course::run(pool.clone(), job(code), mailbox));
         let _ = run.poll(&mut Context::from_waker(Waker::noop()));

@@ -151,6 +151,32 @@ fn threads_get_the_right_code_from_a_cache_that_is_too_small() {
 }
 
 #[test]
+fn only_so_many_runs_of_all_threads_grow_large_at_once() {
+    let sandbox = Sandbox::new(Config { growing_bytes: 256 << 20, ..Config::new([1; 32], 6) }).unwrap();
+    let code =
+        program("const big = new ArrayBuffer(30 << 20); ctx.set('large', 1); while (!ctx.get('stop'));");
+    let mut spaces = [(); 6].map(|()| Space { runner: sandbox.runner().without_cpu_limit(), ..Space::new() });
+    let mut steps = Vec::from_iter(spaces.iter_mut().map(|space| space.start(&code, None)));
+    let mut resume_all = |spaces: &mut [Space]| {
+        let resume = |(step, space): (_, &mut Space)| match step {
+            Step::Preempted(run) => space.runner.resume(run, &mut space.docs),
+            other => other,
+        };
+        steps = std::mem::take(&mut steps).into_iter().zip(spaces).map(resume).collect();
+        steps.iter().all(|step| matches!(step, Step::Finished(output) if output.outcome.is_ok()))
+    };
+    let grown = |spaces: &[Space]| spaces.iter().filter(|it| !it.docs.values.is_empty()).count();
+    while grown(&spaces) < 2 {
+        resume_all(&mut spaces);
+    }
+    (0..5).for_each(|_| _ = resume_all(&mut spaces));
+    // A pause of this thread can cost runs their seats.
+    assert!(grown(&spaces) < 6);
+    spaces.iter_mut().for_each(|space| space.put("stop", "true"));
+    assert!((0..1000).any(|_| resume_all(&mut spaces)));
+}
+
+#[test]
 fn runs_that_grow_large_take_turns_and_keep_no_small_run_out() {
     let sandbox = Sandbox::new(Config { paused_bytes: 16 << 20, ..Config::new([1; 32], 1) }).unwrap();
     let mut space = Space { runner: sandbox.runner(), ..Space::new() };
