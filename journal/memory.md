@@ -222,8 +222,8 @@ These come on top when they are in use, and each has a bound of its own:
 | Clients' calls, answers and pushes for other nodes | 32 MiB for each node and 256 MiB for all, and one message on top. Those up to 8 KiB may fill 96 MiB for each. | The client gets 429, or its watch reads again. |
 | Large waves and deliveries that wait for a lane | 32 MiB, and 2 s | They are refused, and sent again. |
 | Reads that wait for a store's readers | 32,768, and for one space and node half of what the others leave | They are dropped, and sent again. |
-| Writes that a shard has yet to commit | 8 MiB | Posts, writes and large waves wait. |
-| Runs that grow past 2 MiB | One at a time on each lane | The others wait in line. |
+| Writes that a shard has yet to commit | 8 MiB, and [a part of the budget](budget-outside-the-executor.md#writes) for all shards | Posts, writes and large waves wait. |
+| Runs that grow past 2 MiB | One at a time on each lane, and [so many on a node](budget-outside-the-executor.md#runs-that-grow) | The others wait in line. |
 | Replies to an executor's loads | On each lane, the nth under way may bring an nth of 8 MiB, or of a sixteenth of the cache's share if that is more, within 64 KiB and 2 MiB. One document comes on top. From version 5, that may double a small bound only in 16 replies at once. | The rest is asked for again. |
 | Programs' requests that are due | [A window](a-requests-state.md#windows) for each host and limit, and about 65,536 for a space | They wait on the disk. |
 | Answers to programs' requests | 32 KiB and one read for each attempt, and 256 larger ones | They wait at their servers. |
