@@ -811,8 +811,8 @@ paths:
       operationId: listSpaces
       summary: A page of spaces, for the admin. The figures may be seconds old
       description: >-
-        A large space's `bytes` are those of its last count. If it has written more than that since, the listing waits
-        up to 3 s for a new count. Until a space's first count has ended, `bytes` is an upper bound.
+        A large space's `bytes` are those of its last count, or an estimate if it has written more than that since. A
+        listing has it counted again, in the background.
       parameters:
         - { name: prefix, in: query, schema: { type: string } }
         - { name: failing, in: query, schema: { type: boolean } }

@@ -134,11 +134,24 @@ pub struct Scan<'a> {
     pub reverse: bool,
 }
 
+/// About how many bytes some rows take, with older versions that are still kept.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Footprint {
+    pub in_memory: u64,
+    /// These may be compressed.
+    pub in_files: u64,
+}
+
 pub trait View {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError>;
 
     /// Visits keys and values in order, for as long as `visit` returns true.
     fn scan(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<(), ReadError>;
+
+    /// It reads no row from a disk. A view that cannot tell gives nothing.
+    fn footprint(&self, _scan: Scan<'_>) -> Footprint {
+        Footprint::default()
+    }
 
     /// The same state for the keys of these scans alone, which can be kept for long at a cost of at most `bytes` of
     /// memory. `None` if there is no such view.
@@ -161,6 +174,10 @@ impl<V: View> View for std::sync::Arc<V> {
 
     fn scan(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<(), ReadError> {
         V::scan(self, scan, visit)
+    }
+
+    fn footprint(&self, scan: Scan<'_>) -> Footprint {
+        V::footprint(self, scan)
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
-use tidewell_model::storage::{ReadError, Scan, SharedView, Table, View};
+use tidewell_model::storage::{Footprint, ReadError, Scan, SharedView, Table, View};
 
 use super::buffer::{Buffer, Moment, OwnedRow, Pool, Times};
 use super::rocks::RocksSnapshot;
@@ -81,6 +81,10 @@ impl View for DiskSnapshot {
         self.waiting.scan(&self.top.wader(*self.moment), scan, visit)
     }
 
+    fn footprint(&self, scan: Scan<'_>) -> Footprint {
+        self.top.as_of(*self.moment).footprint(scan)
+    }
+
     /// Copies what the buffers have of those keys into a small one.
     fn narrowed(&self, scans: &[Scan<'_>], bytes: usize) -> Option<SharedView> {
         // Their deltas lie outside the scans.
@@ -139,6 +143,13 @@ impl View for Stack<'_> {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
         let buffered = self.top.buffer.get(table, key, self.as_of);
         buffered.map_or_else(|| self.read_below(|below| below.get(table, key)), Ok)
+    }
+
+    fn footprint(&self, scan: Scan<'_>) -> Footprint {
+        let below = self.read_below(|below| below.footprint(scan));
+        let rows = self.top.buffer.rows(scan, self.as_of);
+        let bytes: usize = rows.filter_map(|(key, value)| Some(key.len() + value?.len())).sum();
+        Footprint { in_memory: below.in_memory + bytes as u64, ..below }
     }
 
     /// Merges the top buffer's rows into a scan of all that lies under it.

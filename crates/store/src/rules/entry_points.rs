@@ -427,8 +427,7 @@ entry_points! {
         pub fn is_short_of_room() -> Result<bool>;
         pub fn renew_allowance();
         pub fn has_share_for(bytes: u64) -> Result<bool>;
-        pub fn recount_if_outdated() -> Result<bool>;
-        pub fn figures_so_far(found: u64) -> Result<Option<Response>>;
+        pub fn recount_if_outdated() -> Result<()>;
         pub fn count(count: Count, budget: usize) -> Result<Option<Count>>;
         pub(super) fn standing(program: &Name) -> Result<Standing>;
         pub(super) fn deferred_events_must_wait() -> Result<bool>;

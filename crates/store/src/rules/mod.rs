@@ -48,7 +48,7 @@ pub use events::queue::{decode_event, event_weight};
 pub use events::sweep::Sweep;
 pub use events::unwritten::Unwritten;
 pub use first_reads::FirstReads;
-pub use room::{Count, CountFor, Growth, Overdraft, most_wave_bytes};
+pub use room::{Count, CountFor, Growth, Overdraft, SAMPLE_BYTES, most_wave_bytes};
 pub use tenancy::{check_issued, check_tenant, may_be_former};
 pub use values::LoggedWrite;
 

@@ -183,28 +183,16 @@ fn a_listing_of_many_spaces_delays_no_count_that_the_limit_needs() {
 
 #[test]
 fn the_first_listing_of_a_large_space_shows_what_it_holds_and_not_all_that_it_has_written() {
-    let world = &mut World::new(Mode::Warm);
-    for round in 0..30 {
-        world.put("a", &(round % 3).to_string(), &text(1_000_000 + round));
+    for (writes, docs) in [(30, 3), (600, 400)] {
+        let world = &mut World::new(Mode::Warm);
+        for round in 0..writes {
+            world.put("a", &(round % docs).to_string(), &text(1_000_000 + round));
+        }
+        assert_eq!(
+            crate::expect!(Response::Figures, world.ok("a", Request::Figures)).bytes / 1_000_000,
+            docs as u64
+        );
     }
-    let listing = world.send("a", Request::Figures);
-    world.pass(1_000);
-    let figures = crate::expect!(Response::Figures, world.replies.remove(&listing).unwrap().unwrap());
-    assert_eq!(figures.bytes / 1_000_000, 3);
-}
-
-#[test]
-fn a_space_whose_count_outlasts_a_listing_shows_what_has_been_counted() {
-    let world = &mut World::new(Mode::Warm);
-    for round in 0..600 {
-        world.put("a", &(round % 400).to_string(), &text(1_000_000 + round));
-    }
-    let megabytes = [0; 2].map(|_| {
-        let listing = world.send("a", Request::Figures);
-        world.pass(3_100);
-        crate::expect!(Response::Figures, world.replies.remove(&listing).unwrap().unwrap()).bytes / 1_000_000
-    });
-    assert!((100..400).contains(&megabytes[0]) && megabytes[1] == 400, "{megabytes:?}");
 }
 
 #[test]

@@ -166,32 +166,29 @@ fn a_tick_that_many_spaces_share_fires_as_fast_as_it_runs_and_lets_other_timers_
     }
 }
 
-/// How long the answer to a listing waits, and how many scans the lane makes meanwhile.
-fn list(world: &mut World, bytes: u64) -> (Millis, usize) {
-    let (began, scans) = (world.now.mono, world.disk.scans.get());
-    let call = world.send("a", Request::Figures);
-    while !world.replies.contains_key(&call) {
-        assert!(world.now.mono < began + 10_000);
-        world.pass(10);
-    }
-    let figures = expect!(Response::Figures, world.replies.remove(&call).unwrap().unwrap());
-    assert!(figures.bytes.abs_diff(bytes) < bytes / 10, "{}", figures.bytes);
-    (world.now.mono - began, world.disk.scans.get() - scans)
-}
-
 #[test]
-#[should_panic(expected = "known issue: a first listing")]
-fn known_issue_a_first_listing_waits_while_the_lane_reads_the_whole_space() {
-    let [small, large] = [10, 80].map(|docs| {
-        let world = &mut World::new(Mode::Warm);
-        (0..docs).for_each(|number| _ = world.put("a", &format!("doc/{number}"), &text(500_000)));
-        world.pass(10_000);
-        let first = list(world, docs * 500_000);
-        assert_eq!(list(world, docs * 500_000).0, 0);
-        first
-    });
-    assert!(
-        large.0 <= 2 * small.0 || large.1 <= small.1,
-        "known issue: a first listing takes {small:?} ms and scans for 5 MB, and {large:?} for 40"
-    );
+fn a_first_listing_waits_for_no_count_and_those_follow_at_a_trickle() {
+    const SPACES: usize = 40;
+    let (world, bytes) = (&mut World::new(Mode::Warm), 200 * 10_000);
+    let spaces = Vec::from_iter((0..SPACES).map(|number| format!("s{number}")));
+    for space in &spaces {
+        (0..300).for_each(|number| _ = world.put(space, &format!("doc/{}", number % 200), &text(10_000)));
+    }
+    let list = |world: &mut World| {
+        let before = world.disk.read_bytes.get();
+        for space in &spaces {
+            let shown = expect!(Response::Figures, world.ok(space, Request::Figures)).bytes;
+            assert!(shown.abs_diff(bytes) < bytes / 50, "{shown}");
+        }
+        assert!(world.disk.read_bytes.get() - before < SPACES * 100_000);
+    };
+    list(world);
+    let start = world.disk.read_bytes.get();
+    for _ in 0..300 {
+        let before = world.disk.read_bytes.get();
+        world.pass(10);
+        assert!(world.disk.read_bytes.get() - before < 2 << 20);
+    }
+    assert!(world.disk.read_bytes.get() - start >= SPACES * bytes as usize, "all have been counted");
+    list(world);
 }

@@ -10,7 +10,9 @@ use tidewell_model::message::CallId;
 use tidewell_model::outbox::Delivery;
 use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::routing::Route;
-use tidewell_model::storage::{HashRange, MemoryTables, Period, ReadError, Scan, Table, Txn, View};
+use tidewell_model::storage::{
+    Footprint, HashRange, MemoryTables, Period, ReadError, Scan, Table, Txn, View,
+};
 use tidewell_model::watch::Push;
 use tidewell_model::{Epoch, Leadership, Message, Millis, Name, NodeId, Now, Seq};
 use tidewell_store::{Action, Config, Context, Executors, HttpJob, HttpOrder, Keyring, Output, Shard, serve};
@@ -72,6 +74,13 @@ impl View for Disk {
             checked.is_ok() && visit(key, row)
         })?;
         checked
+    }
+
+    /// As if all were in files, which take a third of their rows.
+    fn footprint(&self, scan: Scan<'_>) -> Footprint {
+        let mut bytes = 0;
+        self.tables.scan(scan, &mut |key, row| (bytes += key.len() + row.len(), true).1).unwrap();
+        Footprint { in_memory: 0, in_files: bytes as u64 / 3 }
     }
 }
 

@@ -49,7 +49,7 @@ use rocksdb::{
     DB, DBRawIterator, ErrorKind, IngestExternalFileOptions, Options, ReadOptions, Snapshot, properties,
 };
 use tidewell_model::ShardId;
-use tidewell_model::storage::{Period, ReadError, Scan, Table, View};
+use tidewell_model::storage::{Footprint, Period, ReadError, Scan, Table, View};
 
 use self::bad_files::BadFileList;
 pub use self::bad_files::is_failed_read;
@@ -328,6 +328,12 @@ impl View for RocksSnapshot {
             // An iterator that fails just looks exhausted.
             rows.status()
         })
+    }
+
+    fn footprint(&self, scan: Scan<'_>) -> Footprint {
+        let (start, end) = (row_key(scan.table, scan.start), end_key(scan.table, scan.end));
+        let in_files = self.borrow_owner().db.get_approximate_sizes(&[rocksdb::Range::new(&start, &end)]);
+        Footprint { in_memory: 0, in_files: in_files.into_iter().sum() }
     }
 }
 

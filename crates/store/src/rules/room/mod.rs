@@ -12,7 +12,7 @@ use tidewell_model::wave::Lack;
 use tidewell_model::{ErrorCode, Millis, limits, mark};
 
 pub(super) use self::accounts::{Books, Standing};
-pub use self::size::{Count, CountFor};
+pub use self::size::{Count, CountFor, SAMPLE_BYTES};
 use super::{Edit, Setting};
 use crate::admission::Ration;
 use crate::format::rows::{OVERDRAWN, Overdrawn};

@@ -4,7 +4,6 @@
 //! its last count, and all that it has written since. Only when that passes the limit are its rows counted,
 //! and only a count can make it full.
 
-use tidewell_model::request::Response;
 use tidewell_model::storage::{Scan, Table};
 use tidewell_model::{Name, mark};
 
@@ -24,6 +23,9 @@ const MAX_STEP: u64 = 1 << 20;
 /// What visiting a row costs, in bytes.
 const COST_OF_A_ROW: usize = 1_000;
 
+/// A listing reads so much of each table. It estimates the rest, unless a count has read that.
+pub const SAMPLE_BYTES: u64 = 64 << 10;
+
 /// A space may write at least this beyond its limit before it has to wait for a count.
 const LEAST_LEAD: u64 = 4 << 20;
 
@@ -31,7 +33,7 @@ const LEAST_LEAD: u64 = 4 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum CountFor {
     Listing,
-    /// It is full, and rows may have been deleted or have expired.
+    /// It is full, or its confined programs' share is, and rows may have been deleted or have expired.
     Room,
     /// It may be over its limit.
     Limit,
@@ -132,16 +134,11 @@ impl Edit<'_, part::Quota> {
     }
 
     /// For a list of spaces, which shows a large one's last count.
-    /// True if most of what the space has written came after that count, so that it says little.
-    pub fn recount_if_outdated(&mut self) -> Result<bool> {
+    pub fn recount_if_outdated(&mut self) -> Result<()> {
         let Size { counted, written, .. } = self.size()?;
-        self.ask_for_count(CountFor::Listing, written + self.header.unsaved_growth > 0);
-        Ok(written > counted && !self.header.is_being_deleted())
-    }
-
-    /// For a listing that can wait no longer, if a count that is under way has found more than the last.
-    pub fn figures_so_far(&mut self, found: u64) -> Result<Option<Response>> {
-        (found > self.size()?.counted).then(|| self.stored.figures(&self.header, found)).transpose()
+        let written = written + self.header.unsaved_growth;
+        self.ask_for_count(CountFor::Listing, written > 0 && counted + written > SAMPLE_BYTES);
+        Ok(())
     }
 
     /// Comes after every rule.
@@ -158,7 +155,7 @@ impl Edit<'_, part::Quota> {
             // Each wave deletes its events.
             let is_worth_it =
                 self.gathered.queue.taken.is_empty() || self.gathered.quota.overdraft.refused_share.is_some();
-            self.ask_for_count(CountFor::Listing, is_over_share && is_worth_it);
+            self.ask_for_count(CountFor::Room, is_over_share && is_worth_it);
         }
         *self.header.unsaved_growth_mut() +=
             (self.written_bytes() - self.gathered.quota.size_row_bytes) as u64;

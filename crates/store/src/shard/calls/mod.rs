@@ -198,18 +198,11 @@ impl Shard {
                 self.restore(call.context, call.space, backup, step).map(|it| Some(Response::Restored(it)))
             }
             Request::Figures => {
-                let found = self.quota.counts.found_in(call.space);
-                let (needs_a_count, so_far) = self.edit_in_any_state(call.context, call.space, |edit| {
-                    let needs_a_count = edit.quota().recount_if_outdated()?;
-                    edit.values().refresh_figures()?;
-                    Ok((needs_a_count, edit.quota().figures_so_far(found)?))
+                self.edit_in_any_state(call.context, call.space, |edit| {
+                    edit.quota().recount_if_outdated()?;
+                    edit.values().refresh_figures()
                 })?;
-                if needs_a_count
-                    && self.quota.counts.keep_waiting(call.space, call.asker, call.context.now.mono)
-                {
-                    return Ok(None);
-                }
-                so_far.map_or_else(|| self.pass_to_reader(call, request), |figures| Ok(Some(figures)))
+                self.pass_to_reader(call, request)
             }
             Request::Delete { tenant, seen, key } => {
                 self.delete(call.context, call.space, tenant, seen, key).map(Some)

@@ -1,12 +1,8 @@
-//! Counts the rows of spaces, a step in each tick. Spaces take turns, and what the limit needs goes before what listings do.
+//! Counts the rows of spaces, a step in each tick. Spaces take turns, and the counts that listings ask for only trickle.
 
-use std::collections::VecDeque;
-
-use tidewell_model::request::Request;
 use tidewell_model::{HashMap, Millis, Name};
 
 use crate::Context;
-use crate::context::Asker;
 use crate::rules::{Count, CountFor};
 use crate::shard::Shard;
 use crate::shard::agenda::Agenda;
@@ -14,11 +10,9 @@ use crate::shard::agenda::Agenda;
 const BYTES_PER_TICK: usize = 2 << 20;
 /// After its count a space rests for as long as that took, and at least this.
 const LEAST_REST: Millis = 1_000;
-/// Listings get one step in this while.
-const LISTINGS_PACE: Millis = 30;
-/// How long a listing waits for a count. It then shows what has been counted.
-const LISTINGS_PATIENCE: Millis = 3_000;
-const MOST_WAITING_LISTINGS: usize = 1_000;
+/// A step of a count that a listing has asked for, and its cost in microseconds.
+const BYTES_FOR_LISTINGS: usize = 256 << 10;
+const COST_FOR_LISTINGS: u64 = 250;
 
 #[derive(Debug, Default)]
 struct Counting {
@@ -43,11 +37,6 @@ pub struct Counts {
     for_limits: Agenda,
     for_listings: Agenda,
     resting: Agenda,
-    next_listing_at: Millis,
-    /// The requests for figures that wait for a count, each with its deadline, oldest first.
-    listings: VecDeque<(Millis, Name, Asker)>,
-    /// Those are being answered, and wait no longer.
-    is_releasing: bool,
 }
 
 impl Counts {
@@ -64,22 +53,6 @@ impl Counts {
         }
     }
 
-    /// Says whether a request for the space's figures now waits for its count.
-    pub fn keep_waiting(&mut self, space: &Name, asker: Asker, now: Millis) -> bool {
-        let is_coming = self.spaces.get(space).is_some_and(|it| it.purpose().is_some() && !it.has_failed);
-        let waits = is_coming && !self.is_releasing && self.listings.len() < MOST_WAITING_LISTINGS;
-        self.listings.extend(waits.then(|| (now + LISTINGS_PATIENCE, space.clone(), asker)));
-        waits
-    }
-
-    /// The bytes that the space's count has come across, if one is under way.
-    pub fn found_in(&self, space: &Name) -> u64 {
-        self.spaces
-            .get(space)
-            .and_then(|it| it.under_way.as_ref())
-            .map_or(0, |(count, ..)| count.found.counted)
-    }
-
     /// Whether a count that may find the space full is going to end.
     pub fn is_checking(&self, space: &Name) -> bool {
         self.spaces.get(space).is_some_and(|it| it.purpose() == Some(CountFor::Limit) && !it.has_failed)
@@ -90,7 +63,7 @@ impl Counts {
     }
 
     pub fn any_is_due_by(&self, time: Millis) -> bool {
-        self.for_limits.first_due(time).is_some() || !self.listings.is_empty()
+        self.for_limits.first_due(time).is_some() || self.for_listings.first_due(time).is_some()
     }
 
     fn line_up(&mut self, space: &Name, now: Millis) {
@@ -111,33 +84,21 @@ impl Shard {
             self.quota.counts.spaces.remove(&space);
         }
         if let Some(space) = self.quota.counts.for_limits.first_due(now) {
-            self.count_on(context, &space);
+            self.count_on(context, &space, BYTES_PER_TICK);
         }
-        if now >= self.quota.counts.next_listing_at
-            && let Some(space) = self.quota.counts.for_listings.first_due(now)
+        while let Some(space) = self.quota.counts.for_listings.first_due(now)
+            && context.admission.may_trickle(now)
         {
-            self.quota.counts.next_listing_at = now + LISTINGS_PACE;
-            self.count_on(context, &space);
+            context.admission.on_trickle(now, COST_FOR_LISTINGS);
+            self.count_on(context, &space, BYTES_FOR_LISTINGS);
         }
-        self.answer_listings(context, |deadline, _| deadline <= now);
     }
 
-    fn answer_listings(&mut self, context: &mut Context<'_>, is_due: impl Fn(Millis, &Name) -> bool) {
-        let waiting = std::mem::take(&mut self.quota.counts.listings);
-        let (due, rest): (VecDeque<_>, _) = waiting.into_iter().partition(|it| is_due(it.0, &it.1));
-        (self.quota.counts.listings, self.quota.counts.is_releasing) = (rest, true);
-        for (_, space, asker) in due {
-            self.call(context, asker, &space, Request::Figures, None);
-        }
-        self.quota.counts.is_releasing = false;
-    }
-
-    fn count_on(&mut self, context: &mut Context<'_>, space: &Name) {
+    fn count_on(&mut self, context: &mut Context<'_>, space: &Name, budget: usize) {
         let (now, tally) = (context.now.mono, self.quota.counts.spaces.entry(space.clone()).or_default());
         let (count, purpose, began) = (tally.under_way.take())
             .unwrap_or_else(|| (Count::default(), tally.next.take().unwrap_or(CountFor::Listing), now));
-        let stepped = self.chore(context, space, |edit| edit.quota().count(count, BYTES_PER_TICK));
-        let has_ended = !matches!(stepped, Some(Some(_)));
+        let stepped = self.chore(context, space, |edit| edit.quota().count(count, budget));
         let tally = self.quota.counts.spaces.entry(space.clone()).or_default();
         match stepped {
             Some(Some(unfinished)) => tally.under_way = Some((unfinished, purpose, began)),
@@ -147,8 +108,5 @@ impl Shard {
         }
         self.quota.counts.line_up(space, now + 1);
         self.end_overdraft_if_room(context, space);
-        if has_ended {
-            self.answer_listings(context, |_, listed| listed == space);
-        }
     }
 }
