@@ -40,3 +40,5 @@ On real processes beside a confined program's costly value, 100 commits made 62 
 A tester of the fixes found that the minute between warnings goes by the space's name, so a follower or tenant that is new within it gets none. That is open.
 
 **Who is not warned.** A tester found that the minute between warnings goes by the space's name, so a follower or tenant that is new within it gets none. Confined followers get none either. `known_issue_a_confined_or_new_follower_is_not_warned_…` shows both.
+
+**Many values, or many inputs.** The search for the inputs used to be given up at 256 values or 256 KiB. It now goes on for that much with each commit or wave, and until it has ended every commit counts as an input. Such a long search is not made anew when a value's inputs change: only that value is read again, so inputs that have gone stay until the set has doubled. Too many inputs only make a commit wait. Documents are kept as hashes of 8 bytes, since the set must fit its space's share of the leader's cache. Beyond that, or with over 256 triggers on values, the search is still given up. The tests are in `store/tests/shard/followed_inputs.rs`.

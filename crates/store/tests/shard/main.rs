@@ -16,6 +16,7 @@ mod draining;
 mod effects;
 mod events;
 mod farewells;
+mod followed_inputs;
 mod format;
 mod fuzz;
 mod gaps;

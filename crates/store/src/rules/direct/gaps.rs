@@ -30,7 +30,8 @@ impl Edit<'_, part::Followed> {
     pub(in crate::rules) fn put_node(&mut self, id: &DocId, node: GraphNode) -> Result<()> {
         let stuck_at = if node.stale { self.graph_row(id)?.and_then(|old| old.stuck_at) } else { None };
         self.put(&GRAPH, id, &GraphRow { node, stuck_at });
-        self.outdate_followed_inputs(id)
+        self.outdate_followed_inputs(id);
+        Ok(())
     }
 
     /// `stuck_at` is the wave's seq, if that has found the value stuck.
@@ -122,6 +123,7 @@ impl Edit<'_, part::Followed> {
 
     pub(in crate::rules) fn remove_node(&mut self, id: &DocId) -> Result<()> {
         self.delete(&GRAPH, id);
-        self.outdate_followed_inputs(id)
+        self.outdate_followed_inputs(id);
+        Ok(())
     }
 }
