@@ -13,8 +13,10 @@ One machine shows it. Three nodes in network namespaces of their own carry `benc
 | 60%, for 30 s | The leader abdicates | 3.0 s | 2.8 | 0 |
 | 20%, for 16 s | The same | All of it | 18 | 7,203 |
 | 20%, for 16 s | And followers give up on a stale leader | Under 4 s | 2.6 | 0 |
+| 60%, for 45 s, among six nodes | The same | 2.7 s | 2.9 | 0 |
 
-Each is one run, on a crowded machine, and all but the first of a test build. Every answer was right.
+Each is one run, on a crowded machine, and the second to fourth of a test build. Every answer was right. In the last, the store had its share back 61 to 70 s after its link was freed.
+With 3% of its packets lost each way, a store kept its shards, and the longest wait was 0.7 s.
 
 ## The measure
 
@@ -47,7 +49,7 @@ Instead a follower pays no heed to a leader whose envelopes are 1.2 s late, if t
 
 ## In the simulator
 
-A host's link now has a queue each way. `run_choked_link` holds it to 10 to 60%, one way or both, among three to six machines. In ten seeds the longest wait was 1.6 to 4.8 s, and no post failed.
+A host's link now has a queue each way. `run_choked_link` holds it to 10 to 60%, one way or both, among three to six machines. In ten seeds the longest wait was 1.6 to 4.7 s, and no post failed.
 
 ## What is left
 

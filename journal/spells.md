@@ -53,7 +53,7 @@ In the load, ten leaders resigned by themselves, while most stores waited for th
 
 ## What stands in the way
 
-- **On hosts that steal in spells, a lasting theft is cured only after up to two minutes,** unless calls are refused. Nothing that a guest can read tells the two apart sooner.
+- **On hosts that steal in spells, a lasting theft is cured only after up to two minutes,** unless calls are refused or [it is heavy](bugs/a-robbed-machine-kept-its-shards.md). Nothing that a guest can read tells the two apart sooner.
 - A theft that grows with the machine's own demand follows the shards to their taker.
 - A new controller starts with no patience, and learns it from the next theft.
 - Clients that are connected to a robbed machine feel it whatever moves.

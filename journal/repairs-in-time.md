@@ -1,0 +1,55 @@
+# Repairs in time
+
+## The problem
+
+A lost machine's copies are to be back within two minutes at the peak, and its return is to be over within five. [Neither held](bugs/relief-harms-and-repairs-crawl.md).
+
+At the brief's size on six machines a store holds 11 GiB. Its two teammates must each send half of that in about 90 s, which is 63 MiB/s of files and more of rows. They have just inherited its shards, so their queues wait. The pace was then 8 MiB/s, for one copy at a time.
+
+## The pace
+
+| Option | |
+|---|---|
+| A higher least pace for all | Not built. Most repairs are small, and would harm events for nothing. |
+| The planner names a deadline | Not built. It needs a new order, and so does nothing before `finalize`. |
+| The least pace doubles for each 4 s in which it holds copies back | Built first. It needs no sizes, but also hurries a repair that would soon have ended: see the table. |
+| **The least pace goes by what the store holds** | Kept. A lost store held about as much. It is all of that in 75 s while a group lacks a voter, and otherwise in 240 s, up to 51 MiB/s. A store of under 600 MiB copies as gently as before. |
+
+Four other things stood between that pace and the copy. These changes were reasoned, and none was measured by itself.
+
+- A store now sends or takes four lost copies at once however busy it is, and two others if the taker is at ease. They share one pace, and each also waits seconds for flushes.
+- A source read one chunk at a time, with a pass through its busy Raft thread between any two. From 51 MiB/s on it reads up to four.
+- The thread that reads them had a low priority. It took about 4.5 CPU-seconds a gigabyte here, so it needs three tenths of a core.
+- The thread that writes them gave its core away at every 32 KiB. It no longer does while chunks wait for it.
+
+## Measured
+
+One of four nodes of one core is killed under `bench tidewell --scale 0.1 --doc-scale 0.3`, where a store holds about 600 MB. Each line is one run on a crowded machine, and every answer was right. The first 12 s pass before any repair.
+
+| Events a second | | Three copies after, s | Missed in the repair | Its longest wait, ms |
+|---|---|---|---|---|
+| 11,000 | Before | 46 | 0 | 181 |
+| | The pace that doubles | 36 | 4,581 | 1,353 |
+| | By what the store holds | 34 | 0 | 141 |
+| 15,000, which saturates the three | Before | 82 | 23,487 | 774 |
+| | By what the store holds | 62 | 48,588 | 931 |
+
+At 15,000 they also missed events after the repair: 36,132 in 36 s before, and 7,577 in 55 s now. **These stores are too small to raise the least pace,** so the runs show only the other changes. Only a simulation has run that.
+
+**The cost:** a full-size repair no longer gives way to events at all, so a cluster that has no room refuses more while it lasts.
+
+## The return
+
+In the planner's model a copy takes 20 s, and the other five stores are busy.
+
+| | Settled after, s |
+|---|---|
+| The returned store takes two copies at once, and each source sends one | 413 |
+| A source sends two as well | 332 |
+| Shards that wait to go back to their team count as gone | Under 300 |
+
+The first row was a wrong guess: that the two sources would lead half each. Busy stores are not evened out.
+
+The last is a bug of its own. While a store's shards waited their turn to come back, it still looked short, and was given other teams' shards too. Each of those takes three new copies.
+
+And the controller hears a returned store before its leaders do. If they still called it lost, it counted as stuck, and got no copy for ten minutes. It must now have been up for 5 s for that.
