@@ -62,7 +62,7 @@ These are the windows of 0.7.0. Those of 0.6.0 [follow](#060-no), in the same fo
 The node takes 7% less for an event, and the machine 10%. Half of the machine's gain lies outside the node, so it may be the hosts'. Lanes, compaction and watchers are cheaper.
 Raft, clients and the log together take a tenth more, beside a shorter tick and about 500 syncs a second where there were 355.
 
-**Loading is quicker, but less even.** Compaction held back two stores' writes for 86 and 41 s, and the others' for 3 to 6. Up to the start of the run, one machine refused 14,300 requests, twice the most of 0.6.0. In the thirty minutes neither counter rose.
+**Loading is quicker, but less even.** Compaction [held back](bugs/compaction-got-its-threads-too-late.md) two stores' writes for 86 and 41 s, and the others' for 3 to 6. Up to the start of the run, one machine refused 14,300 requests, twice the most of 0.6.0. In the thirty minutes neither counter rose.
 
 ### What stands in the way
 

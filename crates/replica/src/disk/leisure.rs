@@ -100,6 +100,11 @@ impl Leisure {
         self.0.plan.lock().pace.expect_merges(merging_work, batch_work);
     }
 
+    /// See [`Pace::helpers`].
+    pub fn helpers(&self) -> usize {
+        self.0.plan.lock().pace.helpers()
+    }
+
     /// Compaction has had nothing to do.
     pub fn resume(&self) {
         self.0.plan.lock().pace.resume(Instant::now());

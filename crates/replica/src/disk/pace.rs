@@ -8,6 +8,8 @@ pub const LONGEST_REST: Duration = Duration::from_millis(50);
 /// Time that was lost in waiting for a core is made up for, up to this much.
 const MOST_ARREARS: Duration = Duration::from_millis(400);
 const LEAST_CORES: f64 = 0.2;
+/// A thread also waits for a core, and for the disk.
+const CORES_OF_A_THREAD: f64 = 0.7;
 /// Work is planned as if it cost this many times what it did. Lateness corrects a pace that is too slow, and nothing
 /// one that is too fast.
 const MARGIN: f64 = 1.05;
@@ -95,6 +97,12 @@ impl Pace {
         self.rested_at =
             (self.rested_at.max(now - arrears) + cost.div_f64(self.cores)).min(now + LONGEST_REST);
         self.rested_at - now
+    }
+
+    /// How many threads beside the first it takes for compaction to keep the pace. None while there is no pace.
+    pub fn helpers(&self) -> usize {
+        let cores = self.cores - self.cores_of_write_back.value();
+        if cores.is_finite() { (cores / CORES_OF_A_THREAD) as usize } else { 0 }
     }
 
     /// The time in which there was nothing to do is not made up for.

@@ -45,7 +45,7 @@ pub fn buffers_fitting(free_bytes: u64) -> usize {
 pub const BATCH_FILES: usize = 16;
 /// At an even pace, the level fills by up to this much while a batch is merged.
 pub const FILL_DURING_A_BATCH: f64 = 0.6;
-/// From here on, compaction takes more threads, and puts large merges off.
+/// From here on, compaction takes all the threads that it may, and puts large merges off.
 pub const HURRIED_FILL: f64 = 1.75;
 /// From here on, writes are slowed.
 pub const BACKLOG_FILL: f64 = 2.0;

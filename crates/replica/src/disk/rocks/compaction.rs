@@ -1,4 +1,4 @@
-//! Runs the jobs of the [`Planner`], on one thread while that keeps up. RocksDB compacts nothing by itself.
+//! Runs the jobs of the [`Planner`], on as many threads as their pace needs. RocksDB compacts nothing by itself.
 
 use std::io;
 use std::ops::Range;
@@ -166,6 +166,12 @@ pub(super) fn lateness(fill: f64, is_merging_a_batch: bool) -> f64 {
     (fill - 1.0 - if is_merging_a_batch { FILL_DURING_A_BATCH } else { 0.0 }).max(0.0)
 }
 
+/// A job keeps the threads that it began with, so they must come when the pace needs them, and not only once it is late.
+pub(super) fn helpers(for_the_pace: usize, is_hurried: bool, cores: usize) -> usize {
+    let most = MOST_HELPERS.min(cores.saturating_sub(1) / 2);
+    if is_hurried { most } else { for_the_pace.min(most) }
+}
+
 impl Rocks {
     /// Up to one batch. Each part is tried even if another fails, so that a bad file holds up only its own stack.
     fn compact_once(&self) -> Result<(), String> {
@@ -295,12 +301,8 @@ impl Rocks {
     /// How many more threads may work now. Their jobs together are no larger than a batch, for which there is room.
     fn helpers(&self) -> usize {
         let (is_hurried, limits) = self.plan(|it| (it.is_hurried(), it.limits));
-        if !is_hurried {
-            return 0;
-        }
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        MOST_HELPERS
-            .min(cores.saturating_sub(1) / 2)
+        helpers(self.leisure.helpers(), is_hurried, cores)
             .min((limits.batch_bytes / limits.stack_bytes()) as usize)
     }
 

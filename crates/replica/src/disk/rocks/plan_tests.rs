@@ -8,12 +8,12 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewell_model::storage::{Period, Table};
 
-use super::compaction::lateness;
+use super::compaction::{helpers, lateness};
 use super::files::{File, Files, work_of};
 use super::keys::row_key;
 use super::plan::{Job, LANDING, Planner};
 use crate::disk::pace::Pace;
-use crate::disk::tuning::{BATCH_FILES, HURRIED_FILL, Limits};
+use crate::disk::tuning::{BACKLOG_FILL, BATCH_FILES, HURRIED_FILL, Limits};
 
 const LIMITS: Limits = Limits { file_bytes: 64 << 20, batch_bytes: 10 << 30 };
 const FILE_EVERY: Duration = Duration::from_secs(2);
@@ -102,12 +102,12 @@ struct Batch {
     most_fill: f64,
 }
 
-/// A job takes `cost` seconds for a unit of work, and gets only what the pace allows.
+/// A job takes `cost` seconds for a unit of work, and gets only what the pace allows, and its threads on four cores can do.
 fn play(seed: u64, batches: usize, cost: f64) -> Vec<Batch> {
     const STINT: Duration = Duration::from_millis(5);
     let (mut store, mut now) = (Store::new(seed), Instant::now());
     let (mut pace, mut played) = (Pace::new(now), Vec::<Batch>::new());
-    let (mut jobs, mut spent) = (VecDeque::<Job>::new(), 0.0);
+    let (mut jobs, mut spent, mut threads) = (VecDeque::<Job>::new(), 0.0, 1);
     now += FILE_EVERY;
     while played.len() <= batches {
         store.add(0, (0, SHARDS * KEYS_PER_SHARD - 1), FILE_BYTES);
@@ -120,6 +120,7 @@ fn play(seed: u64, batches: usize, cost: f64) -> Vec<Batch> {
         }
         while now < next_file_at {
             if jobs.is_empty() {
+                threads = 1 + helpers(pace.helpers(), store.plan(|it| it.is_hurried()), 4) as u32;
                 let (settling, merging_work) = store.plan(|it| it.settling(true));
                 if let Some(batch) = played.last().filter(|it| it.work == it.own_work && !settling.is_empty())
                 {
@@ -141,7 +142,7 @@ fn play(seed: u64, batches: usize, cost: f64) -> Vec<Batch> {
             }
             if !jobs.is_empty() {
                 (spent, taken) = (spent + STINT.as_secs_f64(), taken + STINT);
-                now += pace.charge(now, STINT, true).max(Duration::from_micros(1));
+                now += pace.charge(now, STINT, true).max(STINT / threads);
             }
         }
         now = next_file_at;
@@ -175,6 +176,16 @@ fn steady_writes_get_steady_compaction_from_the_first_batch_on_whatever_it_costs
                 batch.most_cores
             );
         }
+    }
+}
+
+#[test]
+fn a_load_that_one_thread_cannot_compact_gets_a_second_before_its_writes_are_slowed() {
+    let batches = play(1, 30, 7e-9);
+    assert!(batches.iter().filter(|it| it.most_cores > 1.3).count() > 10);
+    // The first two show what work costs.
+    for (at, batch) in batches.iter().enumerate().skip(2) {
+        assert!(batch.most_fill < BACKLOG_FILL, "batch {at} lets {} wait", batch.most_fill);
     }
 }
 
