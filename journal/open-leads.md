@@ -11,17 +11,14 @@ Testers and developers left these, and none has been shown twice. [Others are se
 - In a bundle, a function that one `case` declares and another calls throws a `ReferenceError`. That is esbuild's doing, as in 0.4.0.
 - Once, deleting a sender whose effects had been set aside dropped them with no `_lost` at their target. After a give-up, a timer's greeting was reported as a lost effect.
 - On a host with six runnable threads for each core, writes once stopped for 18 s after a store was killed.
-- After `cluster give-up` with three of seven stores lost, a group stayed short of a copy for the two minutes that were watched. That may be the usual five minutes' wait.
 - `restore --space` prints a deferred change's whole payload in its "Not run" line, over 1 MB in one run.
 - Beside about twenty busy loops on each core, `a_join_and_a_rolling_restart_…` failed in two runs of two: a restarted node was not ready for two minutes, while leaders changed and copies kept moving.
 - A listing showed a confined derived value at version 132 while it was refused for room, and at 6 once it had its old value again. The owner's values that read it showed `limit_exceeded` too, even if they caught that.
 - Sound confined programs easily fall behind steady writes, and their readers then get 503: a value of 130 ms did, and so did 21 trivial indexes at 7,000 documents a second.
 - With one control follower dead and the other syncing in 600 to 800 ms, up to a fifth of `GET /v1/cluster` failed during moves.
 - Three tests of `stays_away` failed at once on a host with ten runnable threads for each core, while their nodes logged nothing for 15 s and more.
-- `cluster recover` uses the survey in which `give-up` once missed a sound shard's leader, and so may misjudge such a shard too. That is from reading.
 - A continuous backup that starts while one clock is 40 s ahead and another store is down dates its points up to 39 s ahead, as its page allows. A recorder flagged that in two runs. If it is killed before it has dated them anew, they stay so.
 - Beside a full test run, only half of 10,000 waiters for one result were answered within 40 s. Two runs under a lighter load answered all.
 - Three one-core nodes at 4,000 events a second used 46 to 52% of their cores with 24 shards, and 37 to 43% at a35585d0, in one run each. The rise was spread over lanes, Raft and sockets.
 - Slow founders with 25 groups kept electing while 27 nodes joined. One-core founders now begin with six shards, which avoids it in the simulator. Why the elections did not end is not known, and slow founders with more cores may still meet it.
-- A backup's survey and the clearing of injected faults still ask the shards one after another.
 - The simulator's judge excuses a withheld answer by any later leap of its space's seq, even one after the answer.

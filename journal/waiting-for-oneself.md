@@ -33,7 +33,7 @@ All runs shared their machine and its disk with builds. The new code is a test b
 | a35585d0, two runs | 12, 11 | Not within 225 s |
 | Now, three runs | 0, 0, 0 | 60, 72, 60 s |
 
-The longer log alone explains that: the slow copy needed no snapshot. So only the simulation covers a long wait within a snapshot.
+The longer log alone explains that: the slow copy needed no snapshot. So only the simulations cover a long wait within a snapshot: that of one group, and `an_emptied_store_fetches_its_rows_once_…` for a whole cluster. The latter fails if a copy's wait for its engine is not excused.
 
 | One run each | a35585d0 | Now |
 |---|---|---|

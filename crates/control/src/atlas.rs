@@ -386,7 +386,8 @@ impl Atlas {
 
     pub(crate) fn change_since(&self, version: u64) -> MapChange {
         let is_genesis = self.version == GENESIS_VERSION && self.cluster().is_some();
-        let mut change = MapChange { is_genesis, ..MapChange::default() };
+        let named_as_lost = Some(BTreeSet::from_iter(self.fenced_stores()).into_iter().collect());
+        let mut change = MapChange { is_genesis, named_as_lost, ..MapChange::default() };
         change.replaces_routes = version == 0;
         change.cluster_version = (version == 0).then_some(FIRST);
         change.settings = (version == 0).then(Arc::default);

@@ -380,6 +380,11 @@ fn an_import_waits_for_a_copy_that_falls_behind_and_events_do_not() {
 }
 
 #[test]
+fn an_emptied_store_fetches_its_rows_once_however_often_it_waits_for_its_compactions() {
+    run_all(0..4, tidewell_lab::sim::run_install_between_compactions);
+}
+
+#[test]
 fn no_leadership_moves_while_all_stores_are_overloaded() {
     for seed in 0..2 {
         tidewell_lab::sim::run_overload_everywhere(seed).unwrap();
@@ -459,6 +464,16 @@ fn the_strained_seeds_that_once_kept_a_slow_client_out_pass() {
 #[test]
 fn a_recovered_cluster_seeks_out_and_fences_the_stores_that_were_only_stalled() {
     run_all(0..40, run_lost_majority);
+}
+
+#[test]
+fn a_recovery_right_after_the_deaths_finds_the_groups_whose_leaders_have_yet_to_step_down() {
+    run_all(0..6, tidewell_lab::sim::run_prompt_recovery);
+}
+
+#[test]
+fn no_repair_waits_for_the_return_of_stores_that_were_named_as_lost() {
+    run_all(0..4, tidewell_lab::sim::run_repairs_after_a_recovery);
 }
 
 #[test]

@@ -271,6 +271,11 @@ impl MemoryEngine {
         self.0.lock().imports.values().any(|it| it.state == ImportState::TakesRows)
     }
 
+    /// Of the snapshots that have not become rows yet.
+    pub fn bytes_being_imported(&self) -> usize {
+        self.0.lock().imports.values().flat_map(|it| &it.chunks).map(|it| it.len()).sum()
+    }
+
     /// Loses what is not flushed.
     pub fn crash(&self) {
         let disk = &mut *self.0.lock();

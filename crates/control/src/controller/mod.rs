@@ -251,6 +251,11 @@ impl Controller {
         self.outgoing.push(Letter { path, message: message.into() });
     }
 
+    /// The operator has said that these are gone for good, so no repair waits for their return.
+    pub fn write_off(&mut self, stores: &[NodeId]) {
+        self.planner.write_off(stores);
+    }
+
     pub fn is_due(&self, now: Millis) -> bool {
         now >= self.plan_at
     }

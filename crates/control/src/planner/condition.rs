@@ -18,6 +18,8 @@ const RECOVERY_PER_LAG: Millis = 3;
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Condition {
     boot: BootId,
+    /// It has been named as lost, and has not started since.
+    pub is_written_off: bool,
     /// Since it was last missed.
     pub up_for: Millis,
     /// The share of the time in which its cores have lately been busy, and the share in which they ran this process.

@@ -17,7 +17,7 @@ pub(super) const TURN: u64 = 8;
 /// Across the fleet, one shard in use may be in each kind of change for so many stores, or this many in a smaller fleet.
 const STORES_PER_CHANGE: u64 = 16;
 const LEAST_CHANGES: u64 = 8;
-/// An outage is this many machines, and a fifth of all, without a running store.
+/// An outage is this many machines, and a fifth of all, whose stores are down and may return.
 const OUTAGE_MACHINES: usize = 3;
 /// From here on the control group's machines hold no shards. They are then a fortieth of all at most.
 const DEDICATED_FROM_MACHINES: usize = 200;
@@ -193,7 +193,10 @@ impl Fleet {
     }
 
     pub fn has_outage(&self) -> bool {
-        let running = self.all().filter(|it| it.is_up || it.is_draining).map(|it| it.machine);
+        let running = self
+            .all()
+            .filter(|it| it.is_up || it.is_draining || it.condition.is_written_off)
+            .map(|it| it.machine);
         let down = self.machines() - BTreeSet::from_iter(running).len();
         down >= OUTAGE_MACHINES && down * 5 >= self.machines()
     }

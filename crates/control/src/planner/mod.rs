@@ -137,6 +137,8 @@ pub(crate) struct Planner {
     outage_until: Millis,
     /// Stores that are back from an outage reach the controller before their leaders hear them.
     waits_for_lost_until: Millis,
+    /// Some may have started empty since.
+    named_as_lost: BTreeSet<NodeId>,
     /// How many groups had an order after the last round, or were waiting for their turn.
     changing: usize,
 }
@@ -159,6 +161,7 @@ impl Planner {
             outage_since: None,
             outage_until: 0,
             waits_for_lost_until: 0,
+            named_as_lost: BTreeSet::new(),
             changing: 1,
         }
     }
@@ -204,6 +207,12 @@ impl Planner {
         }
         (group.report, group.heard_at) = (report, now);
         true
+    }
+
+    pub fn write_off(&mut self, stores: &[NodeId]) {
+        for &store in stores.iter().filter(|&&it| self.named_as_lost.insert(it)) {
+            self.conditions.entry(store).or_default().is_written_off = true;
+        }
     }
 
     pub fn order_for(&self, group: ShardId) -> Option<&Order> {

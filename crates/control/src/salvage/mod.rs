@@ -1,7 +1,7 @@
 //! The operator's remedy for groups that have lost their majority. It needs no control group: the node
 //! that was asked surveys all stores, and tells one survivor of each such group to take over.
 //!
-//! A group is taken over only if it has no leader, and every store that any node knows of has answered or been named
+//! A group is taken over only if it has no leader with a majority left, and every store that any node knows of has answered or been named
 //! as lost. A copy's own list of members would not do, since the group may have moved on without that copy.
 
 mod advice;
@@ -141,7 +141,11 @@ impl Salvage {
     }
 
     /// A later answer only tells of the roll call: between answers of different moments, a leader could be missed.
-    pub fn hear(&mut self, store: NodeId, holdings: Vec<Holding>) {
+    pub fn hear(&mut self, store: NodeId, mut holdings: Vec<Holding>) {
+        // A leader takes seconds to notice that it has lost its majority.
+        for Holding { leads, voters, .. } in &mut holdings {
+            *leads &= 2 * voters.iter().filter(|it| !self.lost.contains(it)).count() > voters.len();
+        }
         let absent = Vec::from_iter(holdings.iter().flat_map(|copy| copy.absent.iter().copied()));
         let first = self.holdings.entry(store).or_insert(holdings);
         if let Some(copy) = first.iter_mut().find(|copy| copy.route.shard == CONTROL_GROUP) {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use serde_json::{Value, json};
@@ -168,6 +168,64 @@ pub fn run_lost_majority(seed: u64) -> Result<Passed> {
         for space in spaces() {
             ensure!(client.get(&space, "note").await? == "after", "{space} has lost a write");
         }
+        Ok(Passed::of(&world, BTreeMap::new()))
+    })
+}
+
+/// Two of three stores die, and the operator is quicker than the survivor's leaders, which have yet to step down.
+/// One command must be enough.
+pub fn run_prompt_recovery(seed: u64) -> Result<Passed> {
+    run_alone(async move {
+        let world = World::new(seed, |rng| Knobs { stores: 3, ..Knobs::of_a_fleet(rng) });
+        let (mut machines, client) = found_with_data(&world).await?;
+        let groups = 1 + client.cluster().await?.shards as usize;
+        write_everywhere(&client, "last").await?;
+        sleep(TIME_TO_SAVE_THE_MAP).await;
+        machines[..3].rotate_left(seed as usize % 3);
+        let (lost, rest) = machines.split_at_mut(2);
+        for store in &mut *lost {
+            store.cut_power().await;
+        }
+        let (client, names) = (connect(&*rest)?, Vec::from_iter(lost.iter().map(|store| &store.info.name)));
+        let stranded = async |acts: bool| {
+            let recover = Request::new(Method::POST, "/v1/cluster/recover")
+                .json(&json!({ "lost": names, "acceptDataLoss": acts }));
+            anyhow::Ok(client.call::<Value>(&recover).await?["groups"].as_array().map(Vec::len))
+        };
+        let found = stranded(true).await?;
+        ensure!(found == Some(groups), "it has found {found:?} of {groups} groups");
+        until("every group to have a leader", async || Ok(stranded(false).await? == Some(0))).await?;
+        for space in spaces() {
+            ensure!(client.get(&space, "note").await? == "last", "{space} has lost a write");
+        }
+        write_everywhere(&client, "after").await?;
+        Ok(Passed::of(&world, BTreeMap::new()))
+    })
+}
+
+/// Three of seven stores die, which is an outage, until the operator names them as lost. From then on the shards that have
+/// kept their majority must not wait for them either.
+pub fn run_repairs_after_a_recovery(seed: u64) -> Result<Passed> {
+    run_alone(async move {
+        let world = World::new(seed, |rng| Knobs { stores: 7, ..Knobs::of_a_fleet(rng) });
+        let (mut machines, client) = found_with_data(&world).await?;
+        let mut names = client.status("space-0").await?.replicas;
+        let mut others = client.cluster().await?.nodes.into_iter();
+        let third = others.find(|it| it.role.stores() && !it.control && !names.contains(&it.name));
+        names[2] = third.context("every store has a copy")?.name;
+        machines.sort_by_key(|it| !names.contains(&it.info.name.to_string()));
+        let (lost, rest) = machines.split_at_mut(3);
+        for store in lost {
+            store.cut_power().await;
+        }
+        sleep(Duration::from_millis(LONGEST_STALL)).await;
+        let recover = Request::new(Method::POST, "/v1/cluster/recover")
+            .json(&json!({ "lost": names, "acceptDataLoss": true }));
+        let client = connect(&*rest)?;
+        client.call::<Value>(&recover).await?;
+        sleep(Duration::from_millis(2 * LONGEST_STALL)).await;
+        let short = client.cluster().await?.under_replicated;
+        ensure!(short == 0, "{short} groups still lack a copy");
         Ok(Passed::of(&world, BTreeMap::new()))
     })
 }

@@ -68,6 +68,7 @@ pub use self::last_word::{
 };
 pub use self::lost_majority::{
     run_copies_behind_the_map, run_lost_majority, run_lost_splits, run_newest_state_lost,
+    run_prompt_recovery, run_repairs_after_a_recovery,
 };
 pub use self::mender::run_mender;
 pub use self::missed_splits::{run_return_after_missed_splits, run_return_of_a_named_store};
@@ -75,7 +76,10 @@ pub use self::nearly_full::run_new_leaders_on_a_nearly_full_disk;
 pub use self::put_back::run_put_back;
 pub use self::ready::run_readiness;
 pub use self::releases::run_releases;
-pub use self::relief::{run_choked_link, run_import_beside_a_full_engine, run_overload_everywhere};
+pub use self::relief::{
+    run_choked_link, run_import_beside_a_full_engine, run_install_between_compactions,
+    run_overload_everywhere,
+};
 pub use self::requests::run_requests;
 pub use self::schedules::{WrongClocks, run_schedules, run_schedules_with};
 pub use self::served::{Trouble, run_served};

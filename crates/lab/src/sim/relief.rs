@@ -4,17 +4,20 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use rand::distr::{Alphanumeric, SampleString};
 use serde_json::{Map, json};
 use tidewell_model::NodeId;
 use tokio::time::{Instant, sleep};
 
 use super::calm::PLAIN;
 use super::fleet::Fleet;
-use super::machine::Machine;
+use super::lost_majority::{await_three_copies, found_with_data, write_everywhere};
+use super::machine::{Disk, Machine};
 use super::served::Clients;
 use super::trial::{Passed, run_alone};
 use super::world::World;
 use super::world::knobs::Knobs;
+use crate::client::{Method, Request};
 
 const SECOND: Duration = Duration::from_secs(1);
 const CALM: Duration = Duration::from_secs(10);
@@ -154,5 +157,51 @@ pub fn run_import_beside_a_full_engine(seed: u64) -> Result<Passed> {
             result = operator => result,
             () = clients.keep_posting() => unreachable!("their rate stays"),
         }
+    })
+}
+
+/// An emptied store twice waits for a long compaction in the middle of a snapshot, while writes go on. It must keep what it
+/// has fetched.
+pub fn run_install_between_compactions(seed: u64) -> Result<Passed> {
+    const DOCUMENTS: usize = 400;
+    const BYTES: usize = 4 << 10;
+    run_alone(async move {
+        let knobs = |rng: &mut _| Knobs { flush_bytes: BYTES, chunk_bytes: BYTES, ..Knobs::of_a_fleet(rng) };
+        let world = World::new(seed, knobs);
+        let (mut machines, client) = found_with_data(&world).await?;
+        for number in 0..DOCUMENTS {
+            let text = Alphanumeric.sample_string(&mut *world.rng(), BYTES);
+            let put = Request::doc(Method::PUT, "bulky", &number.to_string());
+            client.send_retrying(&put.json(&json!(text))).await?.success()?;
+        }
+        let store = &mut machines[seed as usize % 3];
+        store.kill().await;
+        store.disk = Disk::default();
+        store.start();
+        let (engine, mut fetched) = (&store.disk.engine, 0);
+        let mut await_quarters = async |quarters: usize| {
+            let began = Instant::now();
+            while 4 * fetched < quarters * DOCUMENTS * BYTES {
+                ensure!(began.elapsed() < 6 * CALM, "the snapshot stands still after {fetched} bytes");
+                sleep(Duration::from_millis(1)).await;
+                let before = std::mem::replace(&mut fetched, engine.bytes_being_imported());
+                ensure!(fetched >= before, "it has dropped {before} bytes");
+            }
+            Ok(())
+        };
+        for quarters in 1..=2 {
+            await_quarters(quarters).await?;
+            store.conditions().engine_is_clogged = true;
+            for second in 0..FAULT_SECONDS {
+                engine.work();
+                write_everywhere(&client, &second.to_string()).await?;
+                sleep(SECOND).await;
+            }
+            ensure!(engine.is_importing(), "the snapshot has not outlasted the compaction");
+            store.conditions().engine_is_clogged = false;
+        }
+        await_quarters(3).await?;
+        await_three_copies(&client).await?;
+        Ok(Passed::of(&world, BTreeMap::new()))
     })
 }

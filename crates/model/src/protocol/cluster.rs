@@ -115,6 +115,8 @@ pub struct MapChange {
     /// Its size, among all stores. From version 6.
     pub smallest_disk: Option<u64>,
     pub settings: Option<Arc<Settings>>,
+    /// All stores that an operator has ever named as lost.
+    pub named_as_lost: Option<Vec<NodeId>>,
 }
 
 impl MapChange {

@@ -41,6 +41,7 @@ pub(super) struct Steering {
     router: Router,
     /// The control group's members, by the map.
     control: Vec<NodeId>,
+    named_as_lost: Vec<NodeId>,
     map_is_current_and_saved: bool,
     /// Whatever disk this process started with, the store has since made up for it.
     pub has_rejoined: bool,
@@ -67,6 +68,7 @@ impl Steering {
             genesis,
             router,
             control: Vec::new(),
+            named_as_lost: Vec::new(),
             map_is_current_and_saved,
             has_rejoined,
             has_caught_up: false,
@@ -88,6 +90,7 @@ impl Steering {
         self.genesis = Some(if change.is_genesis { change.clone() } else { MapChange::default() });
         change.cluster_version.into_iter().for_each(|version| groups.note_version(version));
         self.foreman.on_map(change);
+        change.named_as_lost.iter().for_each(|stores| self.named_as_lost.clone_from(stores));
         if change.is_genesis {
             let shards = change.routes.iter().map(|route| (route.shard, route.range, &route.replicas));
             let control = change.control.iter().map(|members| (CONTROL_GROUP, HashRange::ALL, members));
@@ -318,6 +321,7 @@ impl Steering {
                 }
             },
         };
+        controller.write_off(&self.named_as_lost);
         work(controller, &mut leader);
         controller.count_orders(&mut self.orders);
         // Each batch costs a round of heartbeats. With one under way at a time, a late controller begins fewer.
