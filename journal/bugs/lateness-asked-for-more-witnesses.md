@@ -22,3 +22,6 @@ With only the first two changes, seed 5 ran into the third cause.
 **What it costs.** After a spell of slow answers, a lost append's question is repeated up to half a second later. A cluster in which most stores are strained leaves a hot shard where it is.
 
 **What is left.** The fleet is offered nearly all that it can carry, and no rule sheds packets. Shards still change leaders about once in three seconds, and which seeds are slow changes with any change of a core.
+
+**After [busy stores began to repair four copies at once](../choked-links.md),** seeds 0 to 3 settled within 31 to 161 s of each fault, with a median of 51. So that is no better and no worse.
+In the slowest case, 123 leaderships began in 161 s. The planner had ordered 38 handovers for queues that wait, 6 for shares, and 17 repairs. Machines were 76 to 90% busy on average, and one always 100%. No fix was tried.
