@@ -95,4 +95,4 @@ So the rates are a third to three quarters of the peak. Every answer that was ch
 
 **Copying was not made cheaper.** While shards of about 30 MB moved, the three sources together spent over 40% of a core on compaction. So for small shards, that is a term which sending the engine's files would not save.
 
-**A retirement no longer waits for compactions.** A leader that is to leave now takes an heir whose engine has been full, if there is no better one. Only the simulation of groups has tested that.
+**A retirement no longer waits for compactions.** A leader that is to leave now takes an heir whose engine has been full, if there is no better one. In 0.7.0, one of four real stores was retired in 14 s, on disks of 1 GiB that were 88% full, under writes of which one in eight was refused. Their engines were behind for under a second, so only the simulation of groups has tested the rule itself.
