@@ -303,6 +303,11 @@ fn once_all_stores_are_ready_the_loss_of_any_one_stops_nothing() {
 }
 
 #[test]
+fn events_keep_running_while_nodes_come_under_new_names_and_at_each_others_addresses() {
+    run_all(0..4, tidewell_lab::sim::run_churn);
+}
+
+#[test]
 fn a_store_is_removed_although_others_do_not_want_to_lead() {
     run_all(0..16, tidewell_lab::sim::run_removal_beside_starved_stores);
 }

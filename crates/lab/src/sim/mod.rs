@@ -9,6 +9,7 @@ mod accounts;
 mod batch;
 mod bulky;
 mod calm;
+mod churn;
 mod confined;
 mod crowded;
 mod faults;
@@ -56,6 +57,7 @@ pub use self::accounts::run_accounts;
 pub use self::batch::Batch;
 pub use self::bulky::run_bulky;
 pub use self::calm::{run_calm, run_hasty_restarts};
+pub use self::churn::run_churn;
 pub use self::confined::run_confined;
 pub use self::crowded::run_crowded;
 pub use self::faults::lost_source::run_lost_source;
@@ -201,6 +203,9 @@ pub struct Args {
     /// Checks only that letters, replies and errors of any size arrive
     #[arg(long, group = "scenario")]
     bulky: bool,
+    /// Checks only that events keep running while nodes come under new names, and at each other's addresses
+    #[arg(long, group = "scenario")]
+    churn: bool,
     /// Starts no more seeds once one has failed
     #[arg(long)]
     fail_fast: bool,
@@ -260,6 +265,7 @@ fn simulate(args: &Args) -> Result<Summary> {
         _ if args.put_back => run_put_back,
         _ if args.requests => run_requests,
         _ if args.twins => run_twins,
+        _ if args.churn => run_churn,
         _ if args.bulky => run_bulky,
         _ if args.accounts => run_accounts,
         _ if args.confined => run_confined,

@@ -108,6 +108,7 @@ impl Machine {
         }
         let ((inbox, inputs), (listener, streams)) = (unbounded_channel(), unbounded_channel());
         self.world.network().inboxes.insert(self.info.id(), inbox);
+        self.world.network().addresses.iter_mut().for_each(|addresses| addresses.listen(&self.info));
         *self.hardware.listener.lock() = Some(listener);
         let process = Process::new(&self.world, &self.info, &self.hardware, &self.disk, &self.seeds);
         let hardware = self.hardware.clone();
@@ -154,6 +155,7 @@ impl Machine {
         let Some(process) = self.process.take() else { return };
         self.world.network().inboxes.remove(&self.info.id());
         self.world.network().hosts.iter_mut().for_each(|hosts| hosts.break_links(self.info.id()));
+        self.world.network().addresses.iter_mut().for_each(|addresses| addresses.close(self.info.id()));
         process.abort();
         let _ = process.await;
         *self.hardware.listener.lock() = None;

@@ -171,7 +171,11 @@ impl Process {
         let (elapsed, now) = (self.port.world.elapsed(), self.port.now().mono);
         for (_, index, outcome) in self.dialling.extract_if(.., |(at, ..)| *at <= elapsed) {
             match outcome {
-                Dialled::Linked => self.member.seed_found(index, self.seeds[index], 0),
+                Dialled::Linked => {
+                    let (me, seed) = (self.port.me, self.seeds[index]);
+                    self.port.world.network().addresses.iter_mut().for_each(|it| it.meet(me, seed));
+                    self.member.seed_found(index, seed, 0);
+                }
                 _ => self.member.seed_missed(now, index, outcome == Dialled::Absent),
             }
         }
@@ -220,6 +224,10 @@ impl Process {
         }
     }
 
+    fn note_addresses(&self, nodes: &[NodeInfo]) {
+        self.port.world.network().addresses.iter_mut().for_each(|it| it.tell(self.port.me, nodes));
+    }
+
     fn act(&mut self, action: MemberAction) {
         match action {
             MemberAction::Send(to, message) => self.port.send(to, message),
@@ -229,6 +237,7 @@ impl Process {
                 }
             }
             MemberAction::Map(change) => {
+                self.note_addresses(&change.nodes);
                 // Beside a provider, half of the gateways never see the settings in their map.
                 if self.port.world.provider.get().is_some() && self.port.boot.is_multiple_of(2) {
                     self.gateway.on_map(&MapChange { settings: None, ..change.clone() });
@@ -246,7 +255,7 @@ impl Process {
                 }
             }
             MemberAction::Badge(badge) => self.port.world.network().wear(self.port.me, badge),
-            MemberAction::Meet(_) => {}
+            MemberAction::Meet(info) => self.note_addresses(&[info]),
             MemberAction::FindSeed(index) => {
                 let (at, outcome) = self.port.world.dial(self.port.me, self.seeds[index]);
                 self.dialling.push((at, index, outcome));

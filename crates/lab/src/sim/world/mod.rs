@@ -1,5 +1,6 @@
 //! What all simulated processes share: the seed's randomness, the time and the network.
 
+pub mod addresses;
 mod audit;
 pub mod clock;
 pub mod fault_kinds;
@@ -26,6 +27,7 @@ use tokio::sync::mpsc::UnboundedSender;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use self::addresses::Addresses;
 use self::audit::Audit;
 use self::clock::Alarm;
 use self::hosts::Hosts;
@@ -78,6 +80,7 @@ pub struct Network {
     pub weather: Weather,
     /// Only in a fleet does work take time.
     pub hosts: Option<Hosts>,
+    pub addresses: Option<Addresses>,
     /// By time of arrival, then in the order sent.
     under_way: BTreeMap<(Millis, u64), Packet>,
     last_arrival: BTreeMap<(NodeId, NodeId), Millis>,
@@ -252,6 +255,10 @@ impl Network {
             }
             let Packet { from, badge, to, bytes } = first.remove();
             if self.cuts.contains(&(from, to)) {
+                continue;
+            }
+            if self.addresses.as_mut().is_some_and(|addresses| !addresses.connect(from, to)) {
+                self.deliver(from, Input::LinkDown(to));
                 continue;
             }
             if self.inboxes.get(&to).is_none_or(UnboundedSender::is_closed) {
