@@ -16,6 +16,8 @@ The first change alone left 0.4% of new posts refused in the model with 300 spac
 
 With 30 spaces, 10% of new posts were then refused in the first second after the overload, 3% in the third, and none in any other. With one space, refusals ended after 4 s, once the events that it had accepted in the overload's first seconds were done. These runs had a peak of 250 events a second, and the earlier ones of 80.
 
+On [a hundred machines](../a-thousand-through-faults.md#the-overload), 5% of new posts had still missed 90 s after an overload. With the fix none did after 30 s.
+
 **Cost.** While the usual traffic alone is too much, repeats no longer go ahead of it, and share a thirty-second of the lane with the other excess. The oldest is still the first of those.
 
 **Tests.** `new_posts_are_taken_again_a_second_after_an_overload_…`, `a_flood_of_repeats_bars_no_new_post_…`, `a_repeat_that_only_its_node_has_refused_counts_as_one`.
