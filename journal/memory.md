@@ -216,6 +216,7 @@ These come on top when they are in use, and each has a bound of its own:
 
 | What | Bound | Beyond it |
 |---|---|---|
+| Events, runs, derived values, results and builds under way | [One budget](one-budget.md) of 192 MiB and a sixteenth of `--memory` | They wait in line. |
 | Threads' inboxes | Together a quarter of `--memory`, or 128 MiB if that is more. One takes 128 MiB at most, and 2 MiB in any case. | The link that the messages came by is reset, and they are sent again. |
 | Messages to other nodes | 32 MiB for each, 256 MiB for all | The same |
 | Entries, feeds, waves, loads and deliveries for other nodes | As in the next row | They are left out, and sent again. |

@@ -12,8 +12,8 @@ use tidewell_model::Millis;
 
 use crate::size::MIB;
 
-/// A job that has read more needs the thread's one turn.
-const SMALL_READS: usize = 2 * MIB;
+/// A job that has read more needs the thread's one turn, and a grant from the node's budget.
+pub const SMALL_READS: usize = 2 * MIB;
 const SHARED_BY_SMALL_READS: usize = 32 * MIB;
 /// A job is quick until its loads have taken this long in all, or it has read this much.
 const QUICK_LOADS: Millis = 500;

@@ -358,11 +358,26 @@ impl Cache {
     }
 
     fn visit(&mut self, ix: CellIx, held: &SpanSet) {
+        if self.evict_value(ix, held) && self[ix].is_unlinked() {
+            self.remove(ix);
+        }
+    }
+
+    /// Frees the values that only these pins keep, and leaves the cells.
+    pub fn evict_values(&mut self, pinned: &[CellIx], held: &SpanSet) {
+        pinned.iter().for_each(|ix| self.unpin(*ix));
+        pinned.iter().for_each(|ix| _ = self.evict_value(*ix, held));
+        pinned.iter().for_each(|ix| self.pin(*ix));
+    }
+
+    /// False if it is in use, or gets a second chance.
+    #[inline]
+    fn evict_value(&mut self, ix: CellIx, held: &SpanSet) -> bool {
         let oldest_range_load = self.range_loads.first_key_value().map_or(Seq::MAX, |(seq, _)| *seq);
-        let Some(cell) = self.cells.get_mut(ix) else { return };
+        let Some(cell) = self.cells.get_mut(ix) else { return false };
         let in_use = cell.pins > 0 || cell.pending.is_some() || cell.version > oldest_range_load;
         if in_use || std::mem::take(&mut cell.recent) {
-            return;
+            return false;
         }
         if let Some(Order { complete, .. }) =
             self.orders.used_mut().map(|orders| &mut orders[order_of(&cell.id)])
@@ -370,14 +385,12 @@ impl Cache {
             && complete.contains(&cell.id)
         {
             if held.contains(&cell.id) {
-                return;
+                return false;
             }
             complete.remove_around(&cell.id, held);
         }
         self.edit(ix, |cell| cell.stored = None);
-        if self[ix].is_unlinked() {
-            self.remove(ix);
-        }
+        true
     }
 
     /// For a cell without values.

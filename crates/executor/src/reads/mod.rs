@@ -90,6 +90,11 @@ impl Reads {
         !self.riding.is_empty()
     }
 
+    /// Of those that ride.
+    pub fn footprints(&self) -> impl Iterator<Item = &Footprint> {
+        self.riding.iter().map(|riding| &riding.footprint)
+    }
+
     fn park_query(&mut self, scheduler: &mut Scheduler, id: JobId) {
         scheduler[id].wait_for_wave();
         self.parked.push(id);
@@ -313,7 +318,7 @@ impl Answerer<'_> {
             let attempt = self.scheduler[id].attempt_mut();
             let (footprint, has_read_user) =
                 (attempt.take_footprint(self.view.cache_mut()), attempt.has_read_user);
-            let grant = self.scheduler.take_grant_of(id);
+            let grant = self.scheduler.take_grant_of(id, Kind::Answers);
             let (query, losses) = self.reads.take_query(self.view, self.scheduler, id);
             mark!("a read rides with a wave");
             self.reads.riding.push(Riding { query, docs, footprint, losses, has_read_user, grant });

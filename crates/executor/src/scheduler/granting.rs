@@ -4,12 +4,13 @@
 //! Its job then holds nothing, waits for a grant of that size, and runs again with it. A job that has stood still for long
 //! loses its grant if others wait, so a load that fails holds up only those that need it.
 
+use std::collections::BTreeSet;
+
 use tidewell_model::budget::{Grant, Kind};
 use tidewell_model::{Millis, Name, mark};
 
 use super::Scheduler;
 use super::grants::{Claimant, NoGrant, UNTIL_GRANTED};
-use super::job::Task;
 use crate::cache::JobId;
 use crate::context::Context;
 use crate::loader::Waiter;
@@ -18,8 +19,8 @@ use crate::view::View;
 const LOOKS_EVERY: Millis = 250;
 
 impl Scheduler {
-    pub fn take_grant_of(&mut self, id: JobId) -> Option<Grant> {
-        self.grants.used_mut()?.take_of(id)
+    pub fn take_grant_of(&mut self, id: JobId, kind: Kind) -> Option<Grant> {
+        self.grants.used_mut()?.of_jobs.remove(&(id, kind))
     }
 
     /// Its own, grown, or a new one.
@@ -31,7 +32,7 @@ impl Scheduler {
         kind: Kind,
         bytes: usize,
     ) -> Option<Grant> {
-        match self.take_grant_of(id).filter(|grant| grant.kind() == kind) {
+        match self.take_grant_of(id, kind) {
             Some(mut grant) => grant.cover(bytes).then_some(grant),
             None => view.lease().account(cx).take(kind, bytes),
         }
@@ -58,7 +59,7 @@ impl Scheduler {
     }
 
     pub fn keep_grant(&mut self, id: JobId, grant: Option<Grant>) {
-        grant.into_iter().for_each(|grant| drop(self.grants.of_jobs.insert(id, grant)));
+        grant.into_iter().for_each(|grant| drop(self.grants.of_jobs.insert((id, grant.kind()), grant)));
     }
 
     /// False if the job may not keep so much, and now has no grant.
@@ -78,9 +79,36 @@ impl Scheduler {
         mark!("a job waits for the node's budget");
         self.set_aside(view, id);
         self[id].holding.place = None;
+        self.take_grant_of(id, Kind::Loads);
         self.rest(id, UNTIL_GRANTED);
         let waiter = self[id].waiter(id);
         self.grants.line_up(view, cx, kind, bytes, Claimant::Job(waiter));
+    }
+
+    /// The same for one that is ready, or waits for something else.
+    pub fn interrupt_for_grant(
+        &mut self,
+        view: &mut View,
+        cx: &Context,
+        id: JobId,
+        kind: Kind,
+        bytes: usize,
+    ) {
+        self.spoil(view, id);
+        self.wake(id, false);
+        self.leave_line(id);
+        self.await_grant(view, cx, id, kind, bytes);
+    }
+
+    /// For a load that has come for the job. Its lane's line lets a few read much, but a node has many lanes.
+    pub(super) fn seek_grant_for_loads(&mut self, view: &mut View, cx: &Context, id: JobId, read: usize) {
+        let waiters = self[id].waiters.clone();
+        let behind = self.jobs_behind(waiters);
+        let shares_one =
+            behind.into_iter().any(|other| self.grants.of_jobs.contains_key(&(other, Kind::Loads)));
+        if !shares_one && !self.may_keep(view, cx, id, Kind::Loads, read) {
+            self.interrupt_for_grant(view, cx, id, Kind::Loads, 2 * read);
+        }
     }
 
     /// Gives the program's line a grant for its next event, of that size, or has it wait for one.
@@ -126,15 +154,14 @@ impl Scheduler {
     pub fn revoke_idle_grants(&mut self, view: &mut View, cx: &Context) {
         self.grants.next_look = cx.now + LOOKS_EVERY;
         // A derived value that waits for another has made nothing yet, and that one may need its very grant.
-        let is_in_the_way = |id: &JobId| {
-            matches!(self[*id].task, Task::Derive(_))
-                && self.end_of_waits(*id).is_some_and(|(_, wait)| wait.is_for_a_grant())
+        let is_in_the_way = |(id, kind): &(JobId, Kind)| {
+            *kind == Kind::Values && self.end_of_waits(*id).is_some_and(|(_, wait)| wait.is_for_a_grant())
         };
         let in_the_way = Vec::from_iter(self.grants.of_jobs.keys().copied().filter(is_in_the_way));
-        in_the_way.into_iter().for_each(|id| drop(self.grants.take_of(id)));
-        let wanted =
-            self.grants.of_jobs.iter().filter(|(_, grant)| cx.config.budget.is_awaited(grant.kind()));
-        for id in Vec::from_iter(wanted.map(|(id, _)| *id).filter(|id| self[*id].holding.is_overdue(cx.now)))
+        in_the_way.into_iter().for_each(|(id, kind)| drop(self.take_grant_of(id, kind)));
+        let wanted = self.grants.of_jobs.keys().filter(|(_, kind)| cx.config.budget.is_awaited(*kind));
+        for id in
+            BTreeSet::from_iter(wanted.map(|(id, _)| *id).filter(|id| self[*id].holding.is_overdue(cx.now)))
         {
             mark!("a job that gets nowhere loses its grant");
             self.let_go_as_stalled(view, id, None);

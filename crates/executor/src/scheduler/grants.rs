@@ -26,7 +26,7 @@ pub(super) enum Claimant {
 
 #[derive(Default)]
 pub struct Grants {
-    pub(super) of_jobs: BTreeMap<JobId, Grant>,
+    pub(super) of_jobs: BTreeMap<(JobId, Kind), Grant>,
     /// By kind and class. Each has one claim at a time, so spaces take turns.
     pub(super) lines: BTreeMap<(Kind, u32), (Claim, VecDeque<Claimant>)>,
     pub(super) next_look: Millis,
@@ -41,8 +41,10 @@ impl Wait {
 }
 
 impl Grants {
-    pub fn take_of(&mut self, id: JobId) -> Option<Grant> {
-        self.of_jobs.remove(&id)
+    pub fn drop_all_of(&mut self, id: JobId) {
+        self.of_jobs
+            .extract_if((id, Kind::Events)..(JobId(id.0 + 1), Kind::Events), |_, _| true)
+            .for_each(drop);
     }
 
     pub fn next_look(&self) -> Option<Millis> {

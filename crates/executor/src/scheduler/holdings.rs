@@ -14,6 +14,7 @@ use super::job::{Job, Task, Wait};
 use crate::cache::JobId;
 use crate::context::Context;
 use crate::loader::{Waiter, Want};
+use crate::memory_line::SMALL_READS;
 use crate::size::KIB;
 use crate::view::View;
 
@@ -46,20 +47,21 @@ impl Scheduler {
         covering.map(|it| cx.memory_line.ahead_of(it)).fold(own, u64::min)
     }
 
+    /// Gives the job that the load counts for and what that has read, if it needs a grant to go on.
     pub(super) fn charge_for_load(
         &mut self,
         view: &mut View,
         cx: &mut Context,
         waiter: Waiter,
         bytes: usize,
-    ) {
-        let Some(owner) = self.claim(waiter).map(|job| job.owner(waiter.job)) else { return };
+    ) -> Option<(JobId, usize)> {
+        let owner = self.claim(waiter)?.owner(waiter.job);
         let job = &mut self[owner];
         job.holding.loaded_bytes += bytes;
         job.holding.waited += cx.now.saturating_sub(job.holding.moved_at);
         let read = job.holding.loaded_bytes.max(job.attempt.value_bytes);
         if read <= NOT_WORTH_A_RERUN || !cx.is_out_of_memory() {
-            return;
+            return None;
         }
         let is_value = matches!(job.task, Task::Derive(_));
         job.holding.place =
@@ -68,7 +70,9 @@ impl Scheduler {
             mark!("a run that reads much waits for its turn");
             self.set_aside(view, owner);
             self.wake(owner, false);
+            return None;
         }
+        (read > SMALL_READS).then_some((owner, read))
     }
 
     /// True if the job is not to begin again yet.
@@ -129,7 +133,7 @@ impl Scheduler {
     }
 
     pub(super) fn let_go_as_stalled(&mut self, view: &mut View, id: JobId, failed: Option<&Want>) {
-        self.grants.if_used(|grants| drop(grants.take_of(id)));
+        self.grants.if_used(|grants| grants.drop_all_of(id));
         self[id].scouted_run = None;
         let wants = if let Wait::Loads { wants, .. } = &self[id].wait { &wants[..] } else { &[] };
         // A load that nobody holds is called off, and with the last of them its wait would end.

@@ -197,7 +197,7 @@ impl Scheduler {
     pub fn remove_job(&mut self, view: &mut View, id: JobId) -> Box<Job> {
         self.unshield(id);
         self.bequeath(view, id);
-        self.grants.if_used(|grants| drop(grants.take_of(id)));
+        self.grants.if_used(|grants| grants.drop_all_of(id));
         let mut job = self.jobs.remove(id.0).expect("a job ends once");
         self.resting.forget(id, &job.wait);
         if let Some(run) = job.paused.take() {

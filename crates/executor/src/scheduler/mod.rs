@@ -29,7 +29,9 @@ mod scouting;
 mod scouts;
 pub mod seeds;
 mod seeds_ahead;
+mod settling;
 pub mod shields;
+mod short_places;
 pub mod slice;
 mod spare;
 mod stale;
@@ -66,7 +68,7 @@ pub struct Scheduler {
     preempted: VecDeque<JobId>,
     resting: resting::Resting,
     set_aside: holdings::SetAside,
-    short_places: Rare<trials::ShortPlaces>,
+    short_places: Rare<short_places::ShortPlaces>,
     grants: Rare<grants::Grants>,
     pub pace: pace::Pace,
     /// The jobs that writers give way to, by until when.

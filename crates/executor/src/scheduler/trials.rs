@@ -14,19 +14,12 @@ use super::job::{Task, Wait};
 use crate::cache::JobId;
 use crate::context::Context;
 use crate::loader::Priority;
-use crate::rare::has_a_blank;
 use crate::view::View;
 
 const SHORT_PLACES: usize = 4;
 const SHORT_PLACE_LASTS: Millis = 100;
 /// In one wait.
 const LOADS_OF_A_SHORT_PLACE: usize = 8;
-
-/// Each with when it ends.
-#[derive(Default)]
-pub struct ShortPlaces(Vec<(JobId, Millis)>);
-
-has_a_blank!(ShortPlaces);
 
 impl Scheduler {
     /// So many of its `own` jobs do not count.

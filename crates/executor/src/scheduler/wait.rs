@@ -1,6 +1,5 @@
 //! Jobs that wait for loads and for each other. `space/stuck` has the waits that end badly.
 
-use std::rc::Rc;
 use std::sync::Arc;
 
 use tidewell_model::program::{Code, Program};
@@ -14,7 +13,7 @@ use crate::cache::{Cell, CellIx, Edge, JobId};
 use crate::context::Context;
 use crate::loader::{Waiter, Want};
 use crate::view::View;
-use crate::view::configs::{LargeConfig, has_large_config};
+use crate::view::configs::has_large_config;
 
 /// How many derived values, with how many inputs each, may tell what their program's handler will read.
 const FEW_TO_GUESS_FROM: usize = 4;
@@ -220,29 +219,6 @@ impl Scheduler {
         }
         if is_last || self[owner].exceeded().is_some() {
             self.wake(waiter.job, false);
-        }
-    }
-
-    /// Ends the load of a config, whose waiters ask again if it has not come.
-    pub fn settle_config(
-        &mut self,
-        view: &mut View,
-        cx: &mut Context,
-        want: &Want,
-        config: Option<Rc<LargeConfig>>,
-    ) {
-        for waiter in view.loader().waiters(want).to_vec() {
-            self.claim(waiter).into_iter().for_each(|job| job.config = config.clone());
-        }
-        self.settle(view, cx, want, config.map_or(0, |it| it.value.byte_len()));
-    }
-
-    pub fn settle(&mut self, view: &mut View, cx: &mut Context, want: &Want, bytes: usize) {
-        // A range's page may hold more than the run goes on to read.
-        let read = if matches!(want, Want::Doc(_)) { bytes } else { 0 };
-        for waiter in view.end_load(want) {
-            self.charge_for_load(view, cx, waiter, bytes);
-            self.on_load_settled(cx.now, waiter, read);
         }
     }
 }

@@ -28,6 +28,7 @@ const VISITS_IN_VAIN: usize = 50;
 /// An eviction first gathers all spans that jobs have listed. Beyond these, it earns a rest, or no job would get on.
 const CHEAP_SPANS: u64 = 2_048;
 const SPANS_PER_MS: u64 = 16;
+const CELLS_PER_SPAN: u64 = 32;
 
 impl Space {
     pub fn new(id: SpaceId, name: Name, epoch: Epoch, start: Start, cx: &Context) -> Self {
@@ -73,8 +74,9 @@ impl Space {
             held.insert(span.clone());
             count + 1
         });
-        self.evicts_from = cx.now + count.saturating_sub(CHEAP_SPANS) / SPANS_PER_MS;
         let before = self.view.cache().bytes();
+        let count = count + if cx.is_out_of_memory() { self.evict_reads_of_finished_runs(&held) } else { 0 };
+        self.evicts_from = cx.now + count.saturating_sub(CHEAP_SPANS) / SPANS_PER_MS;
         let finished = self.view.cache_mut().evict(wanted, visits, &held);
         let nothing_to_free = finished && self.view.cache().bytes() == before;
         *visits = visits
@@ -86,6 +88,14 @@ impl Space {
             self.shrink();
         }
         finished
+    }
+
+    /// They only need the ids, and keep the values in case they must run again. Gives what that has cost, in spans.
+    fn evict_reads_of_finished_runs(&mut self, held: &SpanSet) -> u64 {
+        let runs = self.journal.sent().iter().chain(self.journal.open()).map(|run| &run.footprint);
+        let cells = Vec::from_iter(runs.chain(self.reads.footprints()).flat_map(|it| it.cells()).copied());
+        self.view.cache_mut().evict_values(&cells, held);
+        cells.len() as u64 / CELLS_PER_SPAN
     }
 
     /// Gives back the capacity that a burst has left in its tables, or every space would keep that of its largest.

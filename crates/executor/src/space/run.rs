@@ -345,9 +345,8 @@ impl Space {
                 let owner = self.scheduler[id].owner(id);
                 self.finish(cx, id, output);
                 if owner != id && self.scheduler.get(owner).is_some() && !self.may_keep_attempt(cx, owner) {
-                    self.scheduler.wake(owner, false);
-                    self.scheduler.leave_line(owner);
-                    self.await_grant_for_attempt(cx, owner);
+                    let bytes = 2 * self.scheduler[owner].attempt().own_bytes();
+                    self.scheduler.interrupt_for_grant(&mut self.view, cx, owner, Kind::Runs, bytes);
                 }
             }
             Step::Preempted(_) if !self.may_keep_attempt(cx, id) => self.await_grant_for_attempt(cx, id),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidewell_executor::Config;
 use tidewell_executor::testing::ScriptedRunner;
-use tidewell_model::budget::Budget;
+use tidewell_model::budget::{Bell, Budget, Kind, class_of};
 use tidewell_model::cluster::MapChange;
 use tidewell_model::feed::Feed;
 use tidewell_model::load::{Load, Loaded, Page, Versioned};
@@ -61,6 +61,16 @@ fn finished_runs(world: &mut World) {
     stall_syncs(world);
     programs.iter().for_each(|program| _ = world.post(program, write_large("report")));
     world.run_for(500);
+}
+
+/// The runs come one after another, so that each finds its lane's line empty.
+fn reads_of_finished_runs(world: &mut World) {
+    world.deploy_plain(&["p"]);
+    world.put_all((0..60).map(|doc| (format!("docs/{doc}"), padded(1, LARGE))));
+    world.evict();
+    stall_syncs(world);
+    (0..60).for_each(|doc| _ = world.post("p", vec![get(&format!("docs/{doc}"))]));
+    world.run_for(1_000);
 }
 
 /// Each has read so much that its paused run is worth keeping.
@@ -268,6 +278,68 @@ fn every_kind_of_work_stays_within_the_budget_and_gets_done() {
         wrong.extend((held >= TOLERATED || unbounded <= TOLERATED).then_some(kind));
     }
     assert_eq!(wrong, [""; 0]);
+}
+
+#[test]
+fn what_finished_runs_have_read_is_evicted_while_they_wait_for_their_wave() {
+    let mut world = world_with(BUDGET);
+    reads_of_finished_runs(&mut world);
+    assert_eq!(world.total(|stats| stats.runs), 60);
+    let held = most_held_by_an_executor(&mut world);
+    assert!(held < TOLERATED, "{held} bytes");
+    world.finish();
+}
+
+#[test]
+fn a_run_that_reads_much_waits_while_one_on_another_lane_does() {
+    let mut world = world_with(BUDGET);
+    world.deploy_plain(&["p"]);
+    let docs = Vec::from_iter((0..60).map(|doc| format!("docs/{doc}")));
+    world.put_all(docs.iter().map(|doc| (doc.clone(), padded(1, LARGE))));
+    world.evict();
+    let other_lanes = Vec::from_iter(world.nodes.iter().map(|node| {
+        let claim = node.budget.account(0).claim(Kind::Loads, class_of(256 * MIB), &Bell::default(), 0);
+        node.budget.serve();
+        claim.take().unwrap()
+    }));
+    let event = world.post("p", docs.iter().map(|doc| get(doc)).collect());
+    for _ in 0..2_000 {
+        world.step();
+        // A lane is out of memory 16 MiB beyond its cache, and then a reply may be on its way.
+        assert!(world.total(|stats| stats.cache_bytes) < 24 * MIB as u64);
+    }
+    assert_eq!(world.waits().programs, [(name("p"), "its node's memory".into())]);
+    drop(other_lanes);
+    assert_eq!(world.result(&event), 60);
+    world.finish();
+}
+
+/// Whether a large run commits while the spaces in so many sixteenths of the hashes each have one that cannot.
+fn large_run_passes_stalled_ranges(ranges: u64) -> bool {
+    let mut world = world_with(BUDGET);
+    let is_stalled = move |space: &Name| space.space_hash() >> 60 < ranges;
+    let spaces = || (0..).map(|number| name(&format!("s{number}")));
+    let stalled = deploy_each(&mut world, spaces().filter(is_stalled).take(100).map(|it| format!("{it}:p")));
+    let sound =
+        deploy_each(&mut world, spaces().filter(|it| !is_stalled(it)).take(1).map(|it| format!("{it}:p")));
+    world.filter = Box::new(move |message| match message {
+        Message::Call { space, request: Request::Wave(_), .. } if is_stalled(space) => None,
+        _ => Some(0),
+    });
+    stalled.iter().for_each(|program| _ = world.post(program, write_large("report")));
+    world.run_for(500);
+    let event = world.post(&sound[0], write_large("report"));
+    world.run_for(5_000);
+    let is_done = world.is_done(&event);
+    world.finish();
+    is_done
+}
+
+#[test]
+#[should_panic(expected = "known issue: a large run waits")]
+fn known_issue_large_runs_of_shards_that_cannot_commit_hold_up_those_of_others() {
+    assert!(large_run_passes_stalled_ranges(1));
+    assert!(large_run_passes_stalled_ranges(4), "known issue: a large run waits");
 }
 
 #[test]

@@ -161,6 +161,23 @@ fn an_open_space_lets_go_of_large_configs_and_loads_them_again() {
     assert!(held < 2 * BUDGET, "programs take {held} bytes");
 }
 
+#[test]
+#[should_panic(expected = "known issue: declarations take")]
+fn known_issue_an_open_space_keeps_all_that_its_programs_declare_beyond_the_budget() {
+    let held_for = |values: usize| {
+        let (mut world, names) =
+            (world_with_budget(), Vec::from_iter((0..values).map(|it| format!("v{it}"))));
+        world.deploy("p", names.iter().map(|name| (name.as_str(), Vec::new())).collect());
+        world.settle();
+        let held = world.holder_stats().cache_bytes as usize;
+        world.finish();
+        held
+    };
+    assert!(held_for(100) < BUDGET);
+    let held = held_for(10_000);
+    assert!(held < 2 * BUDGET, "known issue: declarations take {held} bytes");
+}
+
 fn world_with_budget() -> World {
     let executor = Config { memory_budget: BUDGET, ..Config::new(0, 0) };
     World::new(Setup { executor, steps_per_ms: 200, ..Setup::default() })

@@ -358,5 +358,6 @@ impl World {
             world.nodes.iter().all(|node| node.executor.is_idle())
         });
         assert_eq!(self.total(|stats| stats.loads_in_flight + stats.parked_events), 0);
+        assert!(self.nodes.iter().all(|node| node.budget.used() == 0), "all grants have been given back");
     }
 }

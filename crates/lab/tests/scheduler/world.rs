@@ -8,6 +8,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewell_executor::testing::{ScriptedRunner, VISITS};
 use tidewell_executor::{Config, Executor, Stats};
+use tidewell_model::budget::Budget;
 use tidewell_model::cluster::{MapChange, NodeInfo, Role};
 use tidewell_model::era::{Era, FORCED_LEAP};
 use tidewell_model::feed::Beat;
@@ -67,6 +68,7 @@ pub struct Node {
     pub id: NodeId,
     pub boot: u64,
     pub executor: Executor<ScriptedRunner>,
+    pub budget: Budget,
     pub paused_until: Millis,
     /// Other threads end one of them each millisecond, in any order.
     pub errands: Vec<tidewell_executor::Errand>,
@@ -229,10 +231,11 @@ impl World {
     fn boot(&mut self, id: NodeId) -> Node {
         let boot = self.rng.random();
         let runner = ScriptedRunner::new(self.setup.room, self.library.script(true));
-        let budget = tidewell_model::budget::Budget::new(self.setup.executor.budget.bytes());
-        let mut executor = Executor::new(Config { boot, budget, ..self.setup.executor.clone() }, runner);
+        let budget = Budget::new(self.setup.executor.budget.bytes());
+        let mut executor =
+            Executor::new(Config { boot, budget: budget.clone(), ..self.setup.executor.clone() }, runner);
         executor.learn(&route());
-        Node { id, boot, executor, paused_until: 0, errands: Vec::new(), draining: false }
+        Node { id, boot, executor, budget, paused_until: 0, errands: Vec::new(), draining: false }
     }
 
     pub fn restart_executor(&mut self, index: usize) {

@@ -19,6 +19,8 @@ use crate::SpaceHash;
 pub enum Kind {
     /// Events whose handlers have begun.
     Events,
+    /// What unfinished runs have loaded, if that is much and their lane's cache has no room for it.
+    Loads,
     /// What handlers have made, until their waves have been accepted.
     Runs,
     /// Results of queries, until the state that they tell of has committed.
