@@ -14,6 +14,10 @@ const LONG_IN_A_SURGE: Millis = 300;
 /// A queue with long waits that has grown by a quarter, to this much work and this many events, is not given time to stand.
 const MOST_WORK: Micros = 15_000_000;
 const FEWEST: u64 = 64;
+/// Nor is one with this much work that has grown in each step of so long a time, which no burst takes.
+const MOST_WORK_OF_A_FLOOD: Micros = 3_000_000;
+const LONGEST_BURST: Millis = 1_500;
+const STEP: Millis = 250;
 const TIME_OF_BACKLOG: f32 = 100.0;
 /// It also has room for this many of its waves, so that a slow network never starves it.
 const WAVES_OF_BACKLOG: f32 = 3.0;
@@ -22,6 +26,28 @@ const LEAST_BOUND: f32 = 16.0;
 const PACE_SPAN: f32 = 1_000.0;
 /// In the aftermath of an overload, as a multiple of its room.
 const ROOM_OF_NEW_ONES: f32 = 2.5;
+
+#[derive(Debug, Default)]
+struct Growth {
+    /// The last look, and what was pending then.
+    last: (Millis, u64),
+    since: Millis,
+}
+
+impl Growth {
+    /// Whether the queue has just been found to be growing still, and for longer than a burst.
+    fn lasts(&mut self, now: Millis, pending: u64) -> bool {
+        if now < self.last.0 + STEP {
+            return false;
+        }
+        let (looked_at, before) = std::mem::replace(&mut self.last, (now, pending));
+        // A pause between waves lets any queue grow.
+        if pending <= before || now > looked_at + 2 * STEP {
+            self.since = now;
+        }
+        now >= self.since + LONGEST_BURST
+    }
+}
 
 #[derive(Debug, Default)]
 struct Backlog {
@@ -37,6 +63,7 @@ struct Backlog {
     /// It is limited because it waited long for its thread in a surge.
     has_surged: bool,
     least_pending: u64,
+    growth: Growth,
     /// Since its waits became long: the events that have finished, and what they took. A cold space's first are no guide.
     finished: u64,
     spent: Micros,
@@ -80,7 +107,8 @@ impl Backlogs {
         let work = of_clients * backlog.spent / backlog.finished;
         let has_grown = pending >= FEWEST.max(backlog.least_pending * 5 / 4);
         backlog.has_surged = is_hopeless || backlog.has_surged && backlog.gauge.stands(now);
-        if is_hopeless || has_grown && work >= MOST_WORK && wave.longest_wait.is_some() {
+        let most_work = if backlog.growth.lasts(now, of_clients) { MOST_WORK_OF_A_FLOOD } else { MOST_WORK };
+        if is_hopeless || has_grown && work >= most_work && wave.longest_wait.is_some() {
             backlog.gauge.trip(now);
         }
         let is_full = backlog.room(now).is_some_and(|room| pending as f32 >= room);

@@ -769,6 +769,24 @@ fn known_issue_a_rolling_restart_at_three_quarters_of_the_peak_refuses_posts() {
     assert_eq!(refusals_in_a_rolling_restart(76), 0, "known issue: the other nodes lack room");
 }
 
+/// A lone space gets so many times what it can finish. Gives when it is first refused, and how long its events wait at most.
+fn onset_of_a_flood(times: usize, lasts: Millis) -> (Option<usize>, Millis) {
+    let seconds = Lane::new(1).play(|now| if now < lasts { 5 * times - 1 } else { 1 }, |_| 5);
+    (seconds.iter().position(|it| it.refused > 0), seconds.iter().map(Second::p99).max().unwrap())
+}
+
+#[test]
+fn a_lone_spaces_steep_flood_is_refused_within_two_seconds_and_its_burst_is_not() {
+    for times in [5, 8] {
+        let (refused_in, longest_wait) = onset_of_a_flood(times, 20_000);
+        assert!(
+            refused_in == Some(1) && longest_wait < 2_000 * (times as Millis - 1),
+            "{times}: {longest_wait}"
+        );
+    }
+    assert_eq!([3, 5].map(|times| onset_of_a_flood(times, 1_200).0), [None; 2]);
+}
+
 #[test]
 #[should_panic(expected = "known issue: accepted events take seconds")]
 fn known_issue_the_first_seconds_of_an_overload_make_accepted_events_wait() {
