@@ -33,3 +33,25 @@ An event already names the first of its chain. All spaces whose newest events ha
 A crowd is owed an eighth of the thread, or half if its runs are quick. An ordinary send is a crowd of one, and costs one entry in a hash map.
 
 **What went wrong.** With only that, the test's steady trip still took 547 ms beside 600 cold spaces. A space has no events while it opens, and so no origin, and each answer to it earned a stint that did nothing. A space that is not open now gets none.
+
+**On real nodes** of one lane, eight steady spaces each posted five times a second, and each post sent an event to another of them. These are the longest waits in 20 s, in ms.
+
+| Beside | The post | Its send |
+|---|---|---|
+| A broadcast to 3,000 spaces, at 10 ms each | 82 | 101 |
+| Two of them, on a separate executor | 42 | 70 |
+| A tick of 3,000 spaces, on a separate executor | 80 | 262 |
+| A broadcast to 30,000 spaces, at 2 ms each | 108 | 401 |
+| A tick of 30,000 spaces, at 2 ms each | 35 | 60 |
+
+**What is left.** A broadcaster's posts are not slowed by its crowd's backlog until that reaches a space's limits. A crowd of quick runs may take half of a lane, so it delays steady spaces that need more than the other half. And a space whose client posts runs its part of the crowd at once.
+
+## Allowances
+
+A core reads no clock, so it cannot time a step. But its lane's rounds are timed. So an allowance grants what its work was lately charged, plus whatever of the lane is unused below a level: 60% for timers, and 80% for requests and for upkeep. The estimates then matter only for the least share, which is 8% for each.
+
+One allowance for all was rejected by reasoning, since whichever chore comes first in a tick would starve the others. Requests that clients' events make earn their own time, as their timers do.
+
+**What went wrong.** A debt beyond 15 ms is forgiven, but still counted as charged, and was therefore granted next. Encrypting secrets anew, whose steps were priced six times too high, so took 97% of the test's lane. It still took 34% at first while chores were free on any lane under 60%. They are now free only under 30%.
+
+Builds of indexes were not changed. A release that built one in 1,500 spaces raised the p99 of steady spaces, which took 60% of the lane, from 35 ms to 380.

@@ -12,6 +12,7 @@
 
 mod accounts;
 mod aftermath;
+mod allowance;
 mod backlogs;
 mod gauge;
 mod queue;
@@ -37,6 +38,7 @@ use self::backlogs::Backlogs;
 pub use self::queue::Arrival;
 use self::queue::{Class, Entitlement, Proof, Queue, Waiting};
 pub use self::rations::{Ration, Rations};
+pub(crate) use self::spare::Chore;
 use self::spare::Spare;
 use self::surge::Surge;
 use self::weight::weight_of;
@@ -71,8 +73,9 @@ pub struct Finished {
     pub effort: Effort,
     /// The effects and further events that they have caused.
     pub consequences: u64,
-    /// The timers that those near a client have set.
+    /// The timers that those near a client have set, and the requests that they have made.
     pub timers: u64,
+    pub requests: u64,
     /// By how many the pending posts, and the triggers of clients' writes, have grown.
     pub of_clients: i64,
 }
@@ -401,7 +404,7 @@ impl Admission {
         self.window.hold(&mut account.held, work);
         if edit.events > 0 {
             self.served += edit.events as f32;
-            self.spare.on_wave(edit.longest_wait.is_some(), edit.timers * account.timer_cost);
+            self.spare.on_wave(edit, account.timer_cost);
             if pending * account.event_cost >= LONG_BACKLOG {
                 self.spare.on_wave_of_a_backlog(edit.events * account.event_cost);
             }

@@ -3,46 +3,50 @@
 //! It fills the lane up to a level that leaves clients' events short waits. A round's time includes the lane's waits for a
 //! core, so work on other threads counts too. However busy the lane is, background work gets a small share, and as many timers
 //! fire as clients' events set. A long backlog takes whatever others leave, so background work may have as much as that gets.
+//!
+//! Timers, requests and upkeep each have an `allowance`, so that none starves another. All of the lane's shards share those.
 
 use tidewell_model::{Millis, mark};
 
-use super::{Admission, Micros};
+use super::allowance::{Allowance, KEPT_FOR, SPAN};
+use super::{Admission, Finished, Micros};
 
 /// How busy the lane may be made while it has had clients within this time.
 const LEVEL: f32 = 0.6;
-/// A build runs mostly on other threads, and somebody may be waiting for it.
+/// Somebody may be waiting for a build or a chore, and neither brings runs of unknown length upon the lane at once.
 const MORE_FOR_BUILDS: f32 = 0.2;
 const CLIENTS_STAY: Millis = 1_000;
 const SATURATED: f32 = 0.95;
 /// The share of its time that a lane which lacks a core waits for one.
 const WITHOUT_A_CORE: f32 = 0.1;
-const LEAST_SHARE: f32 = 0.08;
 const MOST_BESIDE_BACKLOGS: f32 = 0.5;
-/// Estimates may be too high, and executors elsewhere.
-const MOST_SHARE: f32 = 4.0;
-/// Shares are means over about this time.
-const SPAN: f32 = 60.0;
-/// Time that is not used is kept this long.
-const KEPT_FOR: Millis = 15;
-/// What a space may overdraw, so that its timers go in batches.
-const LEAST_PORTION: Micros = 1_500;
+/// The leader's part of an HTTP request, from its start to its reply.
+const ATTEMPT_COST: Micros = 100;
+/// Of a step of upkeep, at least and at most. In between it goes by what it writes, which is mostly the keys that it deletes.
+const STEP_COST: [Micros; 2] = [50, 4_000];
+const BYTES_PER_MICRO: u64 = 16;
 const ERRANDS_AT_LEAST_EVERY: Millis = 100;
 /// For a chore that may take hours: its share of the lane's time, and what it gets while the lane is over its level.
 const TRICKLE: [f32; 2] = [0.05, 0.005];
 
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Chore {
+    /// Starting programs' HTTP requests.
+    Requests,
+    /// Deleting spaces, sweeping expired rows, and encrypting secrets anew.
+    Upkeep,
+}
+
 #[derive(Debug, Default)]
 pub struct Spare {
-    /// Of the lane's time: what its rounds take, how much of that is waiting, what background work is charged, and what
-    /// long backlogs get.
+    /// Of the lane's time: what its rounds take, how much of that is waiting, and what long backlogs get.
     busy: f32,
     without_a_core: f32,
-    charged: f32,
     of_backlogs: f32,
     is_idle_enough: bool,
     clients_stay_for: Millis,
-    /// In microseconds.
-    balance: f32,
-    earned: Micros,
+    for_timers: Allowance,
+    for_chores: [Allowance; 2],
     errands_at: Millis,
     trickles_at: Micros,
 }
@@ -54,17 +58,15 @@ impl Spare {
         }
         // Each is weighed as if it had been spread over the time that has passed.
         let kept = SPAN / (SPAN + passed as f32);
-        (self.busy, self.charged) = (kept * self.busy, kept * self.charged);
+        self.busy *= kept;
         self.without_a_core *= kept;
         self.of_backlogs *= kept;
         self.clients_stay_for = self.clients_stay_for.saturating_sub(passed);
         let unused = if self.clients_stay_for > 0 { LEVEL } else { 1.1 } - self.busy;
         self.is_idle_enough = keeps_up && unused > -MORE_FOR_BUILDS;
-        let share = if keeps_up { self.charged + unused } else { 0.0 };
-        let per_ms =
-            1e3 * share.max(self.of_backlogs.min(MOST_BESIDE_BACKLOGS)).clamp(LEAST_SHARE, MOST_SHARE);
-        self.balance =
-            (self.balance + per_ms * passed as f32).min(per_ms * KEPT_FOR.max(passed.min(50)) as f32);
+        let least = self.of_backlogs.min(MOST_BESIDE_BACKLOGS);
+        self.for_timers.renew(passed, keeps_up.then_some(unused), least);
+        self.for_chores.iter_mut().for_each(|it| it.renew(passed, Some(unused + MORE_FOR_BUILDS), least));
     }
 
     pub fn is_nearly_full(&self) -> bool {
@@ -88,12 +90,13 @@ impl Spare {
         self.busy += took as f32 / (1e3 * SPAN);
     }
 
-    /// `earned` is what the timers will cost that the wave has set. A held one is taken up twice.
-    pub fn on_wave(&mut self, has_clients: bool, earned: Micros) {
-        if has_clients {
+    /// `timer_cost` is what each of the timers will cost that the wave has set. A held one is taken up twice.
+    pub fn on_wave(&mut self, wave: Finished, timer_cost: Micros) {
+        if wave.longest_wait.is_some() {
             self.clients_stay_for = CLIENTS_STAY;
         }
-        self.earned = (self.earned + 2 * earned).min(1_000 * KEPT_FOR);
+        self.for_timers.earn(2 * wave.timers * timer_cost);
+        self.for_chores[Chore::Requests as usize].earn(wave.requests * ATTEMPT_COST);
     }
 
     pub fn on_wave_of_a_backlog(&mut self, cost: Micros) {
@@ -101,15 +104,11 @@ impl Spare {
     }
 
     pub fn left(&self) -> Micros {
-        self.earned + if self.balance > 0.0 { LEAST_PORTION.max(self.balance as Micros) } else { 0 }
+        self.for_timers.left()
     }
 
     pub fn spend(&mut self, cost: Micros) {
-        let unearned = cost.saturating_sub(self.earned) as f32;
-        self.earned = self.earned.saturating_sub(cost);
-        // One slow handler must not hold up all timers. Its runs take turns with others anyway.
-        self.balance = (self.balance - unearned).max(-1e3 * KEPT_FOR as f32);
-        self.charged += unearned / (1e3 * SPAN);
+        self.for_timers.spend(cost);
     }
 
     pub fn admit_errands(&mut self, now: Millis) -> bool {
@@ -123,6 +122,21 @@ impl Spare {
 }
 
 impl Admission {
+    /// Whether it may make a step. A lane without clients, or one that is mostly idle, holds nothing back.
+    pub(crate) fn has_time_for(&self, chore: Chore) -> bool {
+        let spare = &self.spare;
+        spare.clients_stay_for == 0 || spare.busy < LEVEL / 2.0 || spare.for_chores[chore as usize].left() > 0
+    }
+
+    pub(crate) fn on_attempts(&mut self, count: usize) {
+        self.spare.for_chores[Chore::Requests as usize].spend(count as Micros * ATTEMPT_COST);
+    }
+
+    pub(crate) fn on_upkeep(&mut self, bytes: u64) {
+        let cost = (bytes / BYTES_PER_MICRO).clamp(STEP_COST[0], STEP_COST[1]);
+        self.spare.for_chores[Chore::Upkeep as usize].spend(cost);
+    }
+
     /// For a step that was made in spare time.
     pub(crate) fn on_chore(&mut self, cost: Micros) {
         self.spare.spend(cost);

@@ -3,6 +3,7 @@
 mod addresses;
 mod allowance;
 mod alternation;
+mod background;
 mod backlogs;
 mod backups;
 mod bulk;

@@ -217,6 +217,7 @@ impl Edit<'_, part::Waves> {
                 self.timers().cancel_timer(cause, key)
             }
             Effect::Request(request) => {
+                self.runs.requests += u64::from(!cause.hops.is_far());
                 let id = (self.next_seq(), self.setting.leadership);
                 self.requests().add_request(
                     id,

@@ -4,6 +4,7 @@ use tidewell_model::Millis;
 
 use super::RETRY_AFTER;
 use crate::Context;
+use crate::admission::Chore;
 use crate::shard::{Shard, report};
 
 use crate::rules::Reencryption;
@@ -18,11 +19,16 @@ impl Shard {
         let now = context.now.mono;
         for _ in 0..SPACES_PER_TICK {
             let Some(space) = self.chores.reencryptions.first_due(now) else { return };
+            if !context.admission.has_time_for(Chore::Upkeep) {
+                return;
+            }
+            let written = self.written_bytes;
             // An interrupted restore leaves its space closed for as long as nobody looks.
             let step = self.edit_in_any_state(context, &space, |edit| {
                 edit.quota().waive();
                 edit.secrets().reencrypt_secrets(BYTES_PER_STEP)
             });
+            context.admission.on_upkeep(self.written_bytes - written);
             let wait = match step.map_err(|problem| report(context, &space, problem)).ok() {
                 Some(Reencryption::Done) => None,
                 Some(Reencryption::Unfinished) => Some(1),

@@ -9,6 +9,7 @@ use tidewell_model::request::{Request, Response};
 use tidewell_model::{HashSet, Name, Seq, SpaceHash, Tenant, Text};
 
 use crate::Context;
+use crate::admission::Chore;
 use crate::format::{Header, Reader};
 use crate::problem::Result;
 use crate::rules::{Edit, Erasure, being_deleted, check_issued, check_tenant, may_be_former};
@@ -144,10 +145,14 @@ impl Shard {
         Ok(Response::Deleted { next, is_complete })
     }
 
-    /// One step of one space in each tick, in turn.
+    /// One step of one space in each tick that has the time, in turn.
     pub(in crate::shard) fn go_on_deleting(&mut self, context: &mut Context<'_>) {
         let now = context.now.mono;
         let Some(space) = self.life.deletions.agenda.first_due(now) else { return };
+        if !context.admission.has_time_for(Chore::Upkeep) {
+            return;
+        }
+        let written = self.written_bytes;
         let erasure = self.life.deletions.under_way.get_mut(&space).map(std::mem::take).unwrap_or_default();
         self.trim(context, &space);
         context.out.held.extend(self.outbound.withdraw_all(&space));
@@ -163,6 +168,7 @@ impl Shard {
             Ok((erasure, LOOK_AGAIN_AFTER))
         };
         let (erasure, pause) = self.chore(context, &space, step).unwrap_or((Erasure::default(), RETRY_AFTER));
+        context.admission.on_upkeep(self.written_bytes - written);
         if let Some(under_way) = self.life.deletions.under_way.get_mut(&space) {
             *under_way = erasure;
             self.life.deletions.agenda.set(&space, Some(now + pause));

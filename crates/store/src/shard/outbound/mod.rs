@@ -49,6 +49,8 @@ pub struct Outbound {
     retries: BTreeSet<(Millis, Name, RequestKey)>,
     /// No attempt starts before this, since the shard is about to get another leader.
     paused_until: Millis,
+    /// The lane had no time to spare at the last try.
+    waits_for_time: bool,
     /// The attempts that were under way when the shard split. They count as failed, as after a takeover.
     pub interrupted: Attempts,
     pub cancelling: Cancelling,
@@ -108,6 +110,7 @@ impl Outbound {
             lines,
             retries,
             paused_until,
+            waits_for_time: false,
             interrupted,
             cancelling: Cancelling::default(),
             read_bytes: 0,
@@ -292,6 +295,7 @@ impl Outbound {
     pub fn has_deadline_within(&self, now: Now, span: Millis) -> bool {
         self.limits.next_look().is_some_and(|(at, _)| at <= self.pace(now) + span && !self.has_fake_time)
             || self.cancelling.any().is_some()
+            || self.waits_for_time
             || self.retries.first().is_some_and(|(at, ..)| *at <= now.mono + span)
             || self.agenda.iter().next().is_some_and(|(at, _)| *at <= now.mono + span)
     }

@@ -5,6 +5,7 @@ use tidewell_model::{Millis, Name, Now};
 use super::limits::ClosedTo;
 use super::lines::Turn;
 use super::{Flight, Outbound, State};
+use crate::admission::Chore;
 use crate::format::rows::RequestKey;
 use crate::rules::Started;
 use crate::shard::Shard;
@@ -78,7 +79,12 @@ impl Shard {
         self.outbound.let_through_limits(context.now);
         let (full_at, read_until) =
             (self.written_bytes + WRITTEN_PER_TICK, self.outbound.read_bytes + READ_PER_TICK);
+        self.outbound.waits_for_time = false;
         for _ in 0..most {
+            if !context.admission.has_time_for(Chore::Requests) {
+                self.outbound.waits_for_time = true;
+                break;
+            }
             if self.written_bytes >= full_at
                 || self.outbound.read_bytes >= read_until
                 || context.ration().is_overdrawn()
@@ -86,6 +92,7 @@ impl Shard {
                 break;
             }
             let Some((space, host, turn)) = self.outbound.lines.next_turn(context.now.mono) else { break };
+            context.admission.on_attempts(turn.len());
             self.start_turn(context, &space, host, turn);
         }
     }
