@@ -6,7 +6,7 @@
 
 **Cause.** `ReadLines` bounded each space's unsent answers, but not their sum, and readers made them faster than connections rendered them. From reading, nothing bounded the answers that had come from other nodes either, or those that readers were still making.
 
-**Fix.** A read [takes from the node's budget](../budget-outside-the-executor.md#reads) as its answer grows. If it finds no room, it drops what it has, and waits as a small job. A large answer from another node, or from an executor, counts until its connection has had its turn, or becomes a 429. The same load now takes the node to 420 MiB. On three nodes, 300 such spaces took them to 550.
+**Fix.** A read [takes from the node's budget](../budget-outside-the-executor.md#reads) as its answer grows. If it finds no room, it drops what it has, and waits as a small job. A large answer from another node, or from an executor, counts until its connection has had its turn, or becomes a 429. The same load now takes the node to 420 MiB. On three nodes, 300 such spaces took them to 550. 900 took them to 590, beside runs that grew and through seven kills and pauses.
 
 **Cost.** While memory is short, the beginning of a read is made twice.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A run that grows past 2 MiB also needs [one of the node's seats](../budget-outside-the-executor.md#runs-that-grow), and another past 8 MiB. The same load now takes 322 MiB.
 
-**Cost.** With the default `--memory`, 24 runs can be past 2 MiB at once, and three more past 8 MiB. The load took 22 s against 19, on three cores, so a machine with 16 would lose much more. Four steady spaces beside it had a p99 of 50 ms against 274, but their longest wait was 14 s against 5. From reading, runs that wait to grow fill their lane's places for paused runs, and no run starts there until one of them ends.
+**Cost.** With the default `--memory`, 24 runs can be past 2 MiB at once, and three more past 8 MiB. The load took 22 s against 19, on three cores, so a machine with 16 would lose much more. Four steady spaces beside it had a p99 of 50 ms against 274, but their longest wait was 14 s against 5. From reading, runs that wait to grow fill their lane's places for paused runs, so that other runs there wait unless they end within their first slice.
 
 **Tests.** `only_so_many_runs_of_all_threads_…` and `runs_of_many_threads_grow_within_…`.

@@ -10,10 +10,11 @@
 
 | 60 such spaces, on three stores and an executor, one run each | The stores' peaks in MiB | Seconds, with writing the documents |
 |---|---|---|
+| Before | 991, 909, 857 | 46 |
 | With the first half of the fix | 1,019, 899, 945 | 37 |
 | With both | 500, 588, 587 | 43 |
 
-We had expected the first half to be enough.
+We had expected the first half to be enough, and it alone gained nothing at this size. With both, 150 spaces took three nodes of both roles to 704 MiB at most, through five kills and pauses. Steady spaces beside the 60 still waited for up to 8 s, against 17 before, on three cores for all four nodes.
 
 **Left.** Each lane can still pass the bound by one edit, since a request does not tell how much it will write.
 

@@ -7,7 +7,7 @@ mod seams;
 mod space;
 
 pub use basics::backoff::backoff;
-pub use basics::{budget, compressor, error, ids, json, limits, seniority, time};
+pub use basics::{budget, charged, compressor, error, ids, json, limits, seniority, time};
 pub use protocol::{
     backup, bulk, caller, change_feed, cluster, cluster_history, delta, feed, following, load, message,
     request, roster, routing, settings, subscription, succession, trace, traffic, usage, used_keys, version,

@@ -5,7 +5,7 @@ use encoding_rs::Encoding;
 use tidewell_model::outbox::Limit;
 use tidewell_model::request::Secret;
 use tidewell_model::storage::HashRange;
-use tidewell_model::{Millis, Name, Text};
+use tidewell_model::{Millis, Name, Text, limits};
 use url::Url;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -77,6 +77,8 @@ pub struct Due {
     pub(crate) has_reply: bool,
     /// It has had a turn before.
     pub(crate) is_retry: bool,
+    /// The most that it may have, if it lies in a row of its own.
+    pub(crate) body_bytes: u32,
 }
 
 impl Due {
@@ -89,10 +91,17 @@ impl Due {
                 limit,
             )))
         });
+        let body_bytes = |it: &PendingRequest| {
+            it.request
+                .body
+                .as_ref()
+                .map(|body| if body.is_empty() { limits::PAYLOAD_BYTES } else { body.len() })
+        };
         Self {
             key,
             host,
             limit,
+            body_bytes: pending.and_then(body_bytes).unwrap_or(0) as u32,
             is_streamed: pending.is_some_and(|it| it.request.policy().stream_to.is_some()),
             has_reply: pending.is_some_and(|it| it.request.reply_to.is_some()),
             is_retry: pending.is_some_and(|it| it.tries > 0 || it.attempt > 1 || key.0 > it.since),

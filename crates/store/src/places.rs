@@ -111,7 +111,7 @@ impl HttpSlots {
         self.rooms(None, host, now).iter().any(|&(_, room)| room > 0)
     }
 
-    fn is_quick(&self, host: Host, now: Millis) -> bool {
+    pub fn is_quick(&self, host: Host, now: Millis) -> bool {
         let most = self.pools[Kind::Quick as usize].size.div_ceil(OVERDUE_SHARE);
         let overdue = self.quick_starts.0.range((host, 0)..(host, now.saturating_sub(QUICK)));
         self.quick_hosts.contains(&host) && overdue.take(most).map(|(_, count)| count).sum::<usize>() < most

@@ -12,6 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
+use tidewell_model::charged::with_charge;
 use tidewell_model::{ApiError, ErrorCode, Name, Tenant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -81,20 +82,6 @@ fn take(from: &Arc<Semaphore>, bytes: usize, of_what: &str) -> Result<OwnedSemap
 
 fn too_many(of_what: &str) -> ApiError {
     ApiError::new(ErrorCode::Overloaded, format!("the node is carrying too many {of_what}"))
-}
-
-/// The charge ends when the last holder drops the bytes.
-pub fn with_charge(body: impl AsRef<[u8]> + Send + 'static, charge: impl Send + 'static) -> Bytes {
-    struct Held<B, C> {
-        body: B,
-        _charge: C,
-    }
-    impl<B: AsRef<[u8]>, C> AsRef<[u8]> for Held<B, C> {
-        fn as_ref(&self) -> &[u8] {
-            self.body.as_ref()
-        }
-    }
-    Bytes::from_owner(Held { body, _charge: charge })
 }
 
 impl Account<'_> {

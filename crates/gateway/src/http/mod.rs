@@ -10,7 +10,7 @@ mod url;
 
 use tidewell_model::{ApiError, ErrorCode};
 
-pub use body::{Account, BodyMemory, Charge, FREE_BYTES, READ_TIMEOUT, Source, Tab, Upload, with_charge};
+pub use body::{Account, BodyMemory, Charge, FREE_BYTES, READ_TIMEOUT, Source, Tab, Upload};
 pub use fields::{Pairs, parse_object, present};
 pub use head::{Credentials, Head, Header, Headers};
 pub use origins::{AllowedOrigin, Origins, is_preflight};

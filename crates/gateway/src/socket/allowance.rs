@@ -6,10 +6,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidewell_model::charged::with_charge;
 use tidewell_model::{ApiError, ErrorCode, Tenant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::http::{BodyMemory, Charge, FREE_BYTES, with_charge};
+use crate::http::{BodyMemory, Charge, FREE_BYTES};
 
 const ALLOWANCE_BYTES: usize = 32 * 1024;
 /// No longer than a refusal. The charge for a request covers such a body.

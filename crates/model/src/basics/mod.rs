@@ -2,6 +2,7 @@
 
 pub mod backoff;
 pub mod budget;
+pub mod charged;
 pub mod compressor;
 pub mod error;
 pub mod event_error;

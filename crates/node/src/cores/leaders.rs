@@ -266,6 +266,7 @@ impl<S: View> Leaders<S> {
         match Shard::open(self.config, session.leadership, &age_clock, route.range, applied, self.around.now)
         {
             Ok(mut rules) => {
+                rules.set_budget(self.around.budget.clone());
                 let warned_at = route.replicas.iter().filter_map(|it| self.nearly_full_at.get(it)).max();
                 warned_at.into_iter().for_each(|&at| rules.on_nearly_full_disk(at));
                 let held = self.heirlooms.iter_mut().flat_map(|(_, it)| rules.inherit(it)).collect();

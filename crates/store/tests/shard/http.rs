@@ -1,4 +1,5 @@
 use tidewell_model::EventErrorCode;
+use tidewell_model::budget::Budget;
 use tidewell_model::event::EventId;
 use tidewell_model::outbox::{Effect, HttpRequest, MaybeSecret};
 use tidewell_model::request::{Request, Response, Secret};
@@ -519,20 +520,53 @@ fn a_space_with_many_hosts_that_hang_leaves_places_for_other_spaces() {
     assert_eq!(world.http.len(), 16);
 }
 
-/// All the rows that this shard keeps in memory may take 64 MiB.
+fn large_request_to(port: usize) -> Effect {
+    let url = MaybeSecret::Plain(format!("http://hooks.test:{port}/"));
+    let request = crate::expect!(Effect::Request, request_to(url));
+    Effect::Request(Box::new(HttpRequest { body: Some(vec![b'x'; 256 << 10].into()), ..*request }))
+}
+
+fn unsent_mib(world: &World) -> usize {
+    world.http.iter().flat_map(|job| &job.body).map(|body| body.len()).sum::<usize>() >> 20
+}
+
 #[test]
-#[should_panic(expected = "known issue: bodies take")]
-fn known_issue_the_bodies_of_requests_to_many_hosts_that_hang_are_beyond_the_budget() {
-    let (world, body) = (&mut requesting(0), "x".repeat(256 << 10));
-    for port in 1..=800 {
-        let url = MaybeSecret::Plain(format!("http://hooks.test:{port}/"));
-        let request = crate::expect!(Effect::Request, request_to(url));
-        let request = HttpRequest { body: Some(body.clone().into()), ..*request };
-        world.emit("a", vec![Effect::Request(Box::new(request))]);
+fn the_bodies_of_requests_to_hosts_that_hang_stay_within_the_budget_and_all_are_sent_in_the_end() {
+    let (world, budget) = (&mut requesting(0), Budget::new(64 << 20));
+    world.drive(|shard, _| shard.set_budget(budget.clone()));
+    let spaces = Vec::from_iter((0..20).map(|number| format!("s{number}")));
+    for (at, space) in spaces.iter().enumerate() {
+        world.install(space);
+        world.ok(space, Request::SetSecret { name: name("token"), value: Some(Secret("hunter2".into())) });
+        world.emit(space, (1..=20).map(|port| large_request_to(20 * at + port)).collect());
     }
+    let mut sent = 0;
+    while sent < 400 {
+        world.pass(1_000);
+        assert!(!world.http.is_empty() && unsent_mib(world) <= 32, "{} MiB", unsent_mib(world));
+        sent += std::mem::take(&mut world.http).into_iter().map(|job| answer(world, job, 200)).count();
+    }
+    assert_eq!((sent, budget.used()), (400, 0));
+}
+
+#[test]
+fn large_bodies_for_hosts_that_hang_leave_room_for_a_quick_host_and_for_other_spaces() {
+    let world = &mut requesting(0);
+    world.drive(|shard, _| shard.set_budget(Budget::new(64 << 20)));
+    world.emit("a", vec![large_request_to(9_000)]);
+    world.pass(100);
+    let first = world.http.remove(0);
+    answer(world, first, 200);
+    (1..=200).for_each(|port| world.emit("a", vec![large_request_to(port)]));
     world.pass(1_000);
-    let mib = world.http.iter().flat_map(|job| &job.body).map(|body| body.len()).sum::<usize>() >> 20;
-    assert!(mib < 64, "known issue: bodies take {mib} MiB");
+    let hanging = world.http.len();
+    assert!(hanging > 10 && unsent_mib(world) < 13, "{hanging}");
+    world.install("b");
+    world.ok("b", Request::SetSecret { name: name("token"), value: Some(Secret("hunter2".into())) });
+    world.emit("a", vec![large_request_to(9_000); 4]);
+    world.emit("b", vec![large_request_to(9_001)]);
+    world.pass(200);
+    assert_eq!(world.http.len(), hanging + 5);
 }
 
 #[test]

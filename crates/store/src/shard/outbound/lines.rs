@@ -96,6 +96,10 @@ impl Lines {
         self.lines.keys().next().map(|(space, _)| space)
     }
 
+    pub fn is_quick(&self, host: Host, now: Millis) -> bool {
+        self.places.is_quick(host, now)
+    }
+
     /// The first of a host's ready lines that may take a place. Only spaces that hold some are passed over.
     fn first_with_place(&self, host: Host, now: Millis) -> Option<usize> {
         let spaces = self.ready.get(&host).filter(|_| self.places.has_room_for(host, now))?;

@@ -12,11 +12,13 @@ mod invariants;
 mod limits;
 mod lines;
 mod looks;
+mod memory;
 mod turns;
 mod windows;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tidewell_model::budget::{Account, Budget};
 use tidewell_model::event::EventStatus;
 use tidewell_model::{Millis, Name, Now, UnixMs};
 
@@ -45,6 +47,7 @@ pub struct Outbound {
     limits: Limits,
     has_fake_time: bool,
     lines: Lines,
+    budget: Budget,
     /// By the monotonic clock: when each edit that had to wait is tried again.
     retries: BTreeSet<(Millis, Name, RequestKey)>,
     /// No attempt starts before this, since the shard is about to get another leader.
@@ -69,6 +72,8 @@ struct SpaceRequests {
     windows: Windows,
     dozing: BTreeMap<Host, BTreeSet<RequestKey>>,
     flying: BTreeSet<RequestKey>,
+    /// From its first large body on.
+    account: Option<Account>,
 }
 
 #[derive(Debug)]
@@ -108,6 +113,7 @@ impl Outbound {
             limits,
             has_fake_time,
             lines,
+            budget: Budget::new(256 << 20),
             retries,
             paused_until,
             waits_for_time: false,

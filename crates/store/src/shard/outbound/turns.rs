@@ -1,13 +1,16 @@
 //! Starting the attempts whose turn has come.
 
+use tidewell_model::budget::Grant;
+use tidewell_model::charged::with_charge;
 use tidewell_model::{Millis, Name, Now};
 
 use super::limits::ClosedTo;
 use super::lines::Turn;
+use super::memory::ASKS_EVERY;
 use super::{Flight, Outbound, State};
 use crate::admission::Chore;
 use crate::format::rows::RequestKey;
-use crate::rules::Started;
+use crate::rules::{Edit, Started};
 use crate::shard::Shard;
 use crate::shard::chores::RETRY_AFTER;
 use crate::{Context, Due, Host, HttpOrder, HttpResult};
@@ -36,11 +39,11 @@ impl Outbound {
     }
 
     /// For one that cannot start yet. No later request that its limit is closed to may have its first attempt meanwhile.
-    fn rest(&mut self, space: &Name, due: Due, closed_to: ClosedTo, now: Now) {
+    fn rest(&mut self, space: &Name, due: Due, closed_to: ClosedTo, (now, span): (Now, Millis)) {
         if due.limit.is_none() || due.is_retry {
-            return self.put(space, due, State::Resting(now.mono + RETRY_AFTER));
+            return self.put(space, due, State::Resting(now.mono + span));
         }
-        for key in self.limits.close_until(space, &due, closed_to, self.pace(now) + RETRY_AFTER) {
+        for key in self.limits.close_until(space, &due, closed_to, self.pace(now) + span) {
             if closed_to == ClosedTo::All || self.get(space, key).is_some_and(|(it, _)| it.has_reply) {
                 self.recall(space, key).into_iter().for_each(|passed| self.line_up(space, passed));
             }
@@ -98,28 +101,51 @@ impl Shard {
     }
 
     fn start_turn(&mut self, context: &mut Context<'_>, space: &Name, host: Host, turn: Turn) {
-        let (now, keys) = (context.now, Vec::from_iter(turn.iter().map(|(key, _)| *key)));
+        let (now, mut keys, mut grants, mut without_room) = (context.now, Vec::new(), Vec::new(), Vec::new());
         for (key, place) in turn {
             let (due, _) = self.outbound.take_out(space, key).expect("a line holds only known requests");
+            // Under one limit, no later request may leave first.
+            let may_ask = due.limit.is_none() || without_room.is_empty();
+            if may_ask && let Ok(grant) = self.outbound.grant_for(space, &due, now.mono) {
+                keys.push(key);
+                grants.push(grant);
+            } else {
+                without_room.push(key);
+            }
             let flight = Flight { number: 0, place, sink: None, unstored: None };
             self.outbound.put(space, due, State::Flying(flight.into()));
         }
         let led_for = now.mono.saturating_sub(self.standing.opened_at());
         let interrupted = self.outbound.interrupted.get(space).cloned().unwrap_or_default();
-        let started = self
-            .chore(context, space, |edit| edit.requests().start_requests(host, &keys, led_for, &interrupted));
+        let start = |edit: &mut Edit<'_>| edit.requests().start_requests(host, &keys, led_for, &interrupted);
+        let started = if keys.is_empty() { None } else { self.chore(context, space, start) };
         let mut started = started.unwrap_or_default().into_iter();
-        for key in keys {
-            self.follow_start(context, space, key, started.next().unwrap_or(Started::Waits));
+        for (key, grant) in keys.into_iter().zip(grants) {
+            self.follow_start(context, space, key, started.next().unwrap_or(Started::Waits), grant);
+        }
+        for key in without_room {
+            let due = self.outbound.land(space, key, &HttpResult::Unsent, now);
+            self.outbound.rest(space, due, ClosedTo::All, (now, ASKS_EVERY));
         }
     }
 
-    fn follow_start(&mut self, context: &mut Context<'_>, space: &Name, key: RequestKey, started: Started) {
+    fn follow_start(
+        &mut self,
+        context: &mut Context<'_>,
+        space: &Name,
+        key: RequestKey,
+        started: Started,
+        grant: Option<Grant>,
+    ) {
         let (outbound, now) = (&mut self.outbound, context.now);
         if let Started::Attempt(mut job, sink) = started {
             // Its end may write the body again, and cannot be refused.
             let bytes = job.body.as_ref().map_or(0, |body| body.len());
             context.admission.rations.charge(&context.route.replicas, bytes);
+            if let Some(mut grant) = grant {
+                grant.shrink_to(bytes);
+                job.body = job.body.map(|body| with_charge(body, grant));
+            }
             // A test's time stands still meanwhile.
             job.deadline.take_if(|_| outbound.has_fake_time);
             let flight = outbound.flight(space, key).expect("only its own edit ends a flight");
@@ -129,8 +155,8 @@ impl Shard {
         let due = outbound.land(space, key, &HttpResult::Unsent, now);
         match started {
             Started::Moved(host) => outbound.line_up(space, Due { host, ..due }),
-            Started::Waits => outbound.rest(space, due, ClosedTo::All, now),
-            Started::WaitsForRoom => outbound.rest(space, due, ClosedTo::ThoseWithReply, now),
+            Started::Waits => outbound.rest(space, due, ClosedTo::All, (now, RETRY_AFTER)),
+            Started::WaitsForRoom => outbound.rest(space, due, ClosedTo::ThoseWithReply, (now, RETRY_AFTER)),
             Started::Early => outbound.on_queued(space, key),
             Started::Attempt(..) | Started::Not => {}
         }
