@@ -20,11 +20,11 @@ const HARMFUL_DELAY: Millis = 25;
 const LEAST_SHARE: u64 = 60;
 const FIRST_SHARE: u64 = 250;
 const HURRIED_SHARE: u64 = 500;
-/// The least pace would copy all that the store holds in about these times, for groups that lack a voter and for others.
-/// They leave a margin, since rows are larger on the way than on the disk.
-const REPAIRS_END_WITHIN_S: u64 = 75;
-const MOVES_END_WITHIN_S: u64 = 240;
-const MOST_SHARE_OWED_TO_MOVES: u64 = 400;
+/// The least pace would copy as many bytes as the store's files have in so many seconds, and goes up to this share. Rows
+/// take nearly twice that on the way. A repair, of groups that lack a voter, may pass the greatest pace of other copies.
+const OWED_TO_REPAIRS: (u64, u64) = (50, 2_000);
+const OWED_TO_MOVES: (u64, u64) = (160, 600);
+const PRESSED_FROM_SHARE: u64 = 400;
 /// Harm takes all of the share in about this time, and calm gives all of it back in that.
 const FALLS_WITHIN: Millis = 300;
 const RISES_WITHIN: Millis = 4_000;
@@ -62,7 +62,7 @@ impl Pace {
         let most = if self.unused_for > config.stall_ms() { FIRST_SHARE } else { 1_000 };
         self.share = share.clamp(1_000 * LEAST_SHARE, 1_000 * most);
         let least = self.least_share(config);
-        self.is_pressed = least >= MOST_SHARE_OWED_TO_MOVES;
+        self.is_pressed = least >= PRESSED_FROM_SHARE;
         let permille = (self.share / 1_000).max(least);
         let bytes_per_s = 2 * config.snapshot_bytes_per_s as u64 * permille / 1_000;
         let earned_in = |span: Millis| (bytes_per_s * span).div_ceil(1000) as i64;
@@ -75,10 +75,7 @@ impl Pace {
     }
 
     fn least_share(&self, config: &Config) -> u64 {
-        let (seconds, most) = match self.repairs_for {
-            0 => (MOVES_END_WITHIN_S, MOST_SHARE_OWED_TO_MOVES),
-            _ => (REPAIRS_END_WITHIN_S, 1_000),
-        };
+        let (seconds, most) = if self.repairs_for > 0 { OWED_TO_REPAIRS } else { OWED_TO_MOVES };
         let owed = 1_000 * self.stored_bytes / seconds / (2 * config.snapshot_bytes_per_s as u64);
         owed.min(most).max(if self.hurries_for > 0 { HURRIED_SHARE } else { 0 })
     }

@@ -16,11 +16,9 @@ pub(super) const FOLLOWERS_PART: f64 = 0.25;
 /// A change of an empty, idle shard takes one unit of a [`TURN`]. Each of these adds another.
 const BYTES_PER_COST: u64 = 2 << 20;
 const LOAD_PER_COST: u64 = 8;
-/// How many lost copies a store may send or take at once, however busy it is. They share one pace, and each also spends
-/// seconds waiting for its disk. In a team, two stores have all that was lost.
-const REPAIRS_AT_ONCE: u64 = 4;
-/// And how many others, while the taker's queues do not wait, as after a join or a long absence.
-const MOVES_AT_ONCE: u64 = 2;
+/// How many copies a store may send or take at once, if they are lost ones or the taker's queues do not wait. They share one
+/// pace, and each also spends seconds waiting for its disk. In a team, two stores have all that was lost.
+const COPIES_AT_ONCE: u64 = 4;
 /// A new copy needs this many times its size on the disk, since compaction writes it again.
 const ROOM_FOR_A_REPAIR: u64 = 2;
 /// A move needs more, so that none goes back to a store that has just made room.
@@ -121,8 +119,7 @@ impl<'a> Subject<'a> {
         let is_repair = matches!(scale, Scale::Copies) && !self.report.lost.is_empty();
         let are_willing = others.iter().all(|&node| fleet.store(node).appetite == Appetite::Willing);
         let at_once = match scale {
-            _ if is_repair => REPAIRS_AT_ONCE,
-            Scale::Copies if are_willing => MOVES_AT_ONCE,
+            Scale::Copies if is_repair || are_willing => COPIES_AT_ONCE,
             Scale::Copies | Scale::Leads => 1,
         };
         let charge = |node, copies: usize| (node, TURN.min(cost.min(TURN / at_once) * copies.max(1) as u64));

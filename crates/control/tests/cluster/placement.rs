@@ -131,7 +131,7 @@ fn a_dead_store_is_replaced_within_twenty_seconds_even_if_it_was_the_controller(
 }
 
 #[test]
-fn a_store_takes_only_two_large_shards_at_a_time() {
+fn a_store_takes_only_four_large_shards_at_a_time() {
     let mut cluster = grown_to(12);
     fill(&mut cluster, 240, Space { load: 0, bytes: 100 << 20 });
     cluster.run(1_000);
@@ -141,7 +141,7 @@ fn a_store_takes_only_two_large_shards_at_a_time() {
         cluster.run(50);
         let taking =
             cluster.groups.range(1..).flat_map(|(_, group)| group.learners.keys().map(|&node| (node, 1)));
-        assert!(spread(&cluster, taking).1 <= 2);
+        assert!(spread(&cluster, taking).1 <= 4);
     }
     cluster.settle();
     assert_whole(&mut cluster);

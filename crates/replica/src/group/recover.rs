@@ -31,13 +31,15 @@ use super::split_off::Search;
 use super::takeover::Takeover;
 use super::{Election, Group, Phase};
 use crate::context::{Context, Offspring};
-use crate::layout::{Contents, Layout, MAX_MEMBERS, Position, Record};
+use crate::layout::{Contents, Layout, MAX_MEMBERS, Position, Record, Standing};
 use crate::tickets::Recall;
 use crate::window::Window;
 use crate::wire::{Answer, Message};
 
 /// A copy that only lags asks this often before it does without an answer. More answers give it more sources.
 const PROBES_WHEN_LAGGING: u32 = 4;
+/// A source that is no further behind costs a new copy little more of the log.
+const ENTRIES_OF_A_MOMENT: u64 = 100;
 const PROBES_BETWEEN_ALARMS: u32 = 100;
 
 pub(super) struct Recovery {
@@ -520,10 +522,15 @@ impl<T> Group<T> {
                 && (needs_snapshot || (wants_repair && answer.record.contents == Contents::Whole))
         };
         let sources = recovery.answers.iter().filter(|(_, answer)| usable(answer));
+        let newest = sources.clone().map(|(_, it)| it.record.applied).max().unwrap_or_default();
         let source = sources.max_by_key(|&(&node, it)| {
-            // Equal copies are asked alike.
-            let is_whole = it.record.contents == Contents::Whole;
-            (is_sound(context, node, it), is_whole, it.record.applied, node.0 ^ recovery.nonce)
+            // Equal copies are asked alike. Under load the leader is always ahead, and would send every new copy itself.
+            let Record { applied, contents, layout, .. } = &it.record;
+            let is_as_good = layout.standing(context.me()) == Some(Standing::Learner)
+                && applied.term == newest.term
+                && applied.index + ENTRIES_OF_A_MOMENT >= newest.index;
+            let applied = if is_as_good { newest } else { *applied };
+            (is_sound(context, node, it), *contents == Contents::Whole, applied, node.0 ^ recovery.nonce)
         });
         if source.is_some_and(|(_, it)| self.may_hold_orphans(context, &it.record.layout)) {
             return mark!("a copy keeps the rows of a shard that has no other");

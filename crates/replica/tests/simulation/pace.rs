@@ -73,8 +73,28 @@ fn a_large_store_gives_way_to_events_only_as_far_as_its_copies_still_end_in_time
         cluster.await_that("the copy", |cluster| cluster.status(3, 1).is_some_and(|it| it.has_state))
     };
     let [repair, long_move] = [true, false].map(time_a_copy);
-    assert!((60_000..100_000).contains(&repair), "{repair} ms");
-    assert!((200_000..290_000).contains(&long_move), "{long_move} ms");
+    assert!((50_000..75_000).contains(&repair), "{repair} ms");
+    assert!((160_000..240_000).contains(&long_move), "{long_move} ms");
+}
+
+#[test]
+fn a_busy_groups_new_copy_may_come_from_a_follower() {
+    let comes_from_the_leader = |seed: &u64| {
+        let mut cluster = Cluster::new(*seed, 4, 1, slow_snapshots);
+        fill(&mut cluster);
+        let leader = cluster.leader(1).unwrap();
+        cluster.core(leader).set_delay(100);
+        add_fourth_copy(&mut cluster, 0);
+        let mut is_copied = false;
+        for _ in 0..2_000 {
+            cluster.offer_write(0);
+            cluster.step();
+            is_copied |= cluster.status(3, 1).is_some_and(|it| it.has_state);
+        }
+        // The leader's least pace would take minutes.
+        !is_copied
+    };
+    assert!((0..8).filter(comes_from_the_leader).count() < 7);
 }
 
 /// The leader's appends would bring all that was written during the snapshot in one burst.
