@@ -92,6 +92,8 @@ pub struct Context {
     pub large_loads: LargeLoads,
     /// What eviction leaves in the cache on purpose, beyond the budget. It is no sign of a shortage.
     pub spared_bytes: usize,
+    /// A run that had loaded much has ended since the last eviction.
+    pub has_freed_much: bool,
 }
 
 impl Context {
@@ -123,6 +125,7 @@ impl Context {
             batches: Arc::default(),
             large_loads: LargeLoads::default(),
             spared_bytes: 0,
+            has_freed_much: false,
             config,
         }
     }

@@ -578,7 +578,8 @@ impl<R: Runner> Executor<R> {
     /// slow the very work whose end frees memory (thrashing). So while work waits, the cache may add an eighth to it.
     fn evict(&mut self) {
         let has_waiting_work = self.cx.stats.parked_events + self.cx.stats.loads_in_flight > 0;
-        self.floor.take_if(|(_, until)| self.cx.now >= *until || !has_waiting_work);
+        let has_freed_much = std::mem::take(&mut self.cx.has_freed_much);
+        self.floor.take_if(|(_, until)| self.cx.now >= *until || !has_waiting_work || has_freed_much);
         let floor = self.floor.map_or(0, |(floor, _)| floor);
         self.cx.spared_bytes = floor / 8;
         let goal = self.cx.config.memory_budget.max(floor + self.cx.spared_bytes);

@@ -14,6 +14,7 @@ use crate::commit::causes::Causes;
 use crate::commit::journal::Run;
 use crate::context::Context;
 use crate::footprint::Footprint;
+use crate::memory_line::SMALL_READS;
 use crate::scheduler::attempt::{Attempt, Writes};
 use crate::scheduler::grants::NoGrant;
 use crate::scheduler::job::Task;
@@ -30,6 +31,7 @@ pub(super) fn failed(error: EventError) -> RunOutput {
 
 impl Space {
     pub fn finish(&mut self, cx: &mut Context, id: JobId, output: RunOutput) {
+        cx.has_freed_much |= self.scheduler[id].holding().loaded_bytes > SMALL_READS;
         if let Some(index) = self.scheduler.index_of(&self.view, id) {
             return self.deriver().on_entries(id, index, output.outcome);
         }

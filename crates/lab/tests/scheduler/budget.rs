@@ -314,6 +314,21 @@ fn a_run_that_reads_much_waits_while_one_on_another_lane_does() {
     world.finish();
 }
 
+#[test]
+fn what_a_large_run_has_read_is_evicted_as_it_ends_though_other_work_waits() {
+    let mut world = world_with(BUDGET);
+    world.deploy_plain(&["p", "waiting"]);
+    let docs = Vec::from_iter((0..60).map(|doc| format!("docs/{doc}")));
+    world.put_all(docs.iter().map(|doc| (doc.clone(), padded(1, LARGE))));
+    world.fault("cold", LoadFault::Flaky(600_000));
+    world.evict();
+    world.post("waiting", vec![get("cold")]);
+    world.run("p", docs.iter().map(|doc| get(doc)).chain([Op::Spin(4_000)]).collect());
+    world.run_for(30);
+    assert!(world.total(|stats| stats.cache_bytes) < 4 * MIB as u64);
+    world.finish();
+}
+
 /// Whether a large run commits while the spaces in so many sixteenths of the hashes each have one that cannot.
 fn large_run_passes_stalled_ranges(ranges: u64) -> bool {
     let mut world = world_with(BUDGET);
