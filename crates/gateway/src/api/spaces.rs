@@ -18,7 +18,7 @@ use crate::calls::{Calls, wrong_response};
 use crate::http::{bad_request, json_reply, page_limit, parse_param, query_params};
 
 /// More would take the cores from events.
-const MEASURED_AT_ONCE: usize = 16;
+const MEASURED_AT_ONCE: usize = 64;
 /// How long the answer waits for a deletion to complete, and how often it asks.
 const DELETION_WAIT: Millis = 4_000;
 const DELETION_POLL: Duration = Duration::from_millis(50);

@@ -302,6 +302,7 @@ entry_points! {
             rows: std::ops::Range<RequestKey>, is_in_hand: &dyn Fn(RequestKey) -> bool
         ) -> Result<(Vec<crate::Due>, Option<RequestKey>)>;
         pub fn raise_request_floor(floor: RequestKey);
+        pub fn search_for_request(seq: Seq) -> Result<super::Search>;
         pub fn finish_cancels(after: Option<&Name>) -> Result<Option<Name>>;
         pub fn start_requests(
             host: Host, keys: &[RequestKey], led_for: Millis, interrupted: &BTreeSet<RequestKey>

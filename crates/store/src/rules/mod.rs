@@ -36,6 +36,7 @@ pub use effects::attempts::SHORT_BACKOFF;
 pub use effects::dates::{AFTER_ALL_DATES, CLEAR_GAP};
 pub use effects::http::Started;
 pub use effects::outbox::Trim;
+pub use effects::request_keys::Search;
 pub use effects::responses::Ending;
 pub use effects::secrets::Reencryption;
 pub use effects::streams::{PartFate, Sink};

@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 use tidewell_model::backlog::PendingKind;
-use tidewell_model::event::ReplyTo;
+use tidewell_model::event::{EventId, ReplyTo};
 use tidewell_model::outbox::{Effect, HttpRequest, Policy};
 use tidewell_model::request::{Commit, Expect, Request, Response};
 use tidewell_model::storage::Table;
@@ -207,6 +207,33 @@ fn a_successors_cancels_leave_many_large_requests_of_a_removed_program_alone() {
     run_briefly(world, event, (0..ROWS).map(cancel));
     tick_until(world, has_no('x'));
     assert_eq!((world.status("a").pending_effects, world.http_orders.len()), (ROWS as u64, 0));
+}
+
+#[test]
+fn an_operators_cancel_finds_its_request_among_many_large_ones_in_steps_even_if_that_moves_behind_the_search()
+{
+    for moves in [false, true] {
+        let world = &mut installed();
+        let later = |world: &mut World, by: i64| world.now.wall = world.now.wall.saturating_add_signed(by);
+        later(world, 10_000);
+        world.emit("a", vec![keyed_request(ROWS, &format!("[{ROWS}]"))]);
+        world.pass(10);
+        let (job, seq) = (world.http.remove(0), world.status("a").seq);
+        later(world, -5_000);
+        emit_all(world, |number| keyed_request(number, &large(number)));
+        let id = EventId::Local { space: name("a"), seq, leadership: leadership(1) };
+        let call = briefly(world, |world| world.send("a", Request::CancelRequest(id.clone())));
+        world.pass(20);
+        assert!(!world.replies.contains_key(&call));
+        if moves {
+            later(world, -5_000);
+            answer(world, job, 500);
+        }
+        assert!(answer_to(world, call).is_ok());
+        assert_eq!(replies(world), [(ROWS as u64, "undeliverable".into())]);
+        let call = briefly(world, |world| world.send("a", Request::CancelRequest(id)));
+        assert_eq!(code_of(answer_to(world, call)), ErrorCode::NotFound);
+    }
 }
 
 fn with_large_timers(delay: u64) -> World {

@@ -82,6 +82,8 @@ pub struct OfRequests {
     pub first: Option<RequestKey>,
     /// One that it has put off for long, which need not wait if its host answers another.
     pub dozing: Option<RequestKey>,
+    /// Where it has put the one that is searched for.
+    pub sought: Option<RequestKey>,
     /// Those that it has cancelled.
     pub withdrawn: Vec<RequestKey>,
     /// It has left cancels to a chore, or found some.

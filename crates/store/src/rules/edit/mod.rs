@@ -75,6 +75,8 @@ pub struct Setting<'a> {
     /// Whether the outbox may have undelivered rows for the space itself.
     pub may_have_own_rows: &'a dyn Fn() -> bool,
     pub overdraft: Overdraft,
+    /// For a request that an operator cancels.
+    pub search: Option<super::Search>,
     pub detail: Detail,
 }
 

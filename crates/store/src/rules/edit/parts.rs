@@ -175,6 +175,7 @@ parts! {
         gathered dozing_request_mut: Option<RequestKey> = requests.dozing;
         gathered first_request_mut: Option<RequestKey> = requests.first;
         gathered has_late_cancels_mut: bool = requests.has_late_cancels;
+        gathered sought_request_mut: Option<RequestKey> = requests.sought;
         gathered withdrawn_requests_mut: Vec<RequestKey> = requests.withdrawn;
     }
     Secrets {

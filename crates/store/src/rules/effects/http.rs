@@ -88,6 +88,9 @@ impl Edit<'_, part::Requests> {
         *self.header.request_floor_mut() = self.header.cold.http.request_floor.min(key.0);
         *self.gathered.first_request_mut() =
             Some(self.gathered.requests.first.map_or(key, |first| first.min(key)));
+        if self.setting.search.is_some_and(|it| it.seq == key.1) {
+            *self.gathered.sought_request_mut() = Some(key);
+        }
         self.quota().waive();
         self.put(&REQUESTS, &key, pending);
     }

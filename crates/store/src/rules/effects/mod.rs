@@ -14,7 +14,7 @@ pub mod http;
 mod late_cancels;
 pub mod outbox;
 pub mod own_sends;
-mod request_keys;
+pub mod request_keys;
 pub mod responses;
 pub mod secrets;
 mod set_aside;

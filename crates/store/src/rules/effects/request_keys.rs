@@ -7,7 +7,16 @@ use crate::format::rows::{LateCancel, PendingRequest, REQUEST_KEYS, REQUESTS, Re
 use crate::format::{Span, encoded_size, pair_in};
 use crate::part;
 use crate::problem::{Problem, Result, absent_if_malformed};
-use crate::rules::Edit;
+use crate::rules::{Edit, STEP_BYTES};
+
+/// How far the search for the request with this seq has come.
+#[derive(Clone, Copy, Debug)]
+pub struct Search {
+    pub seq: Seq,
+    /// Its row lies at no earlier key.
+    pub from: RequestKey,
+    pub has_ended: bool,
+}
 
 impl Edit<'_, part::Requests> {
     /// For a request that is being added. The retry of a failure takes its key from no later request.
@@ -79,24 +88,28 @@ impl Edit<'_, part::Requests> {
         self.withdraw(place, pending, EventError::new(EventErrorCode::Cancelled, message))
     }
 
+    /// Rows go by their dates, so it reads up to a step of them.
+    pub fn search_for_request(&self, seq: Seq) -> Result<Search> {
+        let earlier = self.setting.search.filter(|it| it.seq == seq).map(|it| it.from);
+        let from = earlier.unwrap_or((self.header.cold.http.request_floor, 0));
+        let (mut search, mut bytes) = (Search { seq, from: (u64::MAX, u64::MAX), has_ended: true }, 0);
+        self.stored.scan(&REQUESTS, &Span::all().from(&from), |key, row| {
+            let stop = pair_in(key).filter(|key| key.1 == seq || bytes >= STEP_BYTES);
+            search = stop.map_or(search, |from| Search { seq, from, has_ended: from.1 == seq });
+            bytes += key.len() + row.len();
+            Ok(stop.is_none())
+        })?;
+        Ok(search)
+    }
+
+    /// Its shard has waited until a search ends within a step.
     pub(in crate::rules) fn cancel_request(&mut self, id: &EventId) -> Result<Seq> {
-        let (space, mut found) = (self.space(), None);
-        self.stored.scan(
-            &REQUESTS,
-            &Span::all().from(&self.header.cold.http.request_floor),
-            |key, row| {
-                let is_it = |key: &RequestKey| matches!(id, EventId::Local { seq, .. } if *seq == key.1);
-                if let Some(key) = pair_in(key).filter(is_it) {
-                    found = Some((key, REQUESTS.decode(row)?));
-                }
-                Ok(found.is_none())
-            },
-        )?;
-        let (key, pending) = found
-            .filter(|(key, it)| {
-                *id == EventId::Local { space: space.clone(), seq: key.1, leadership: it.leadership }
-            })
-            .ok_or_else(|| Problem::not_found(format!("the space has no pending request \"{id}\"")))?;
+        let missing = || Problem::not_found(format!("the space has no pending request \"{id}\""));
+        let EventId::Local { space, seq, leadership } = id else { return Err(missing()) };
+        let key = self.search_for_request(*seq)?.from;
+        let pending = (self.stored.get(&REQUESTS, &key)?)
+            .filter(|it| (space, *seq, *leadership) == (self.space(), key.1, it.leadership))
+            .ok_or_else(missing)?;
         let error = EventError::new(EventErrorCode::Undeliverable, "an operator cancelled the request");
         self.withdraw(key, pending, error)?;
         Ok(self.next_seq())

@@ -139,6 +139,7 @@ impl Shard {
             own_sends: self.config.own_sends,
             may_have_own_rows: &|| before.outbox_rows > 0 && may_have_own_rows(),
             overdraft: self.quota.overdrafts.of(space),
+            search: self.waiting.lookups.search_in(space),
             detail: self.config.trace_detail,
         };
         let Spaces { residents, known_keys, open, yields, .. } = &mut self.spaces;
@@ -224,7 +225,12 @@ impl Shard {
             let (out, items) = (&mut context.out.immediate, gathered.holder.items.drain(..));
             resident.feed.push(out, space, holder, before.seq, items, (committed, gathered.holder.nudge));
         }
-        self.waiting.lookups.on_edit(space, [before, header], &gathered.written.values);
+        self.waiting.lookups.on_edit(
+            space,
+            [before, header],
+            &gathered.written.values,
+            gathered.requests.sought,
+        );
         self.channels.push(space, header, &gathered.written.values, context.now.mono, held);
         held.extend(gathered.rollback.take().map(|evidence| Action::ReportRollback(space.clone(), evidence)));
 

@@ -1,10 +1,11 @@
 //! An expectation is a few bytes, but its version lies in the document's row. So a commit that expects more than a step can
 //! read waits, while the versions are looked up in the lane's spare time. Each write to the space keeps those current, so the
-//! commit is still judged at one moment.
+//! commit is still judged at one moment. An operator's cancel waits in the same way, while its request's row is searched for.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
+use tidewell_model::event::EventId;
 use tidewell_model::load::Versioned;
 use tidewell_model::request::{Commit, Request};
 use tidewell_model::{DocId, Millis, Name, Seq, limits, mark};
@@ -12,20 +13,22 @@ use tidewell_model::{DocId, Millis, Name, Seq, limits, mark};
 use super::write_barrier::{HeldWrite, Reason};
 use crate::Context;
 use crate::format::Header;
+use crate::format::rows::RequestKey;
 use crate::problem::Result;
-use crate::rules::{FoundVersions, KnownVersions, STEP_BYTES};
+use crate::rules::{FoundVersions, KnownVersions, STEP_BYTES, Search};
 use crate::shard::Shard;
 
 /// For how long versions are kept once no commit waits for them, since theirs may next wait for another reason.
 const MEMORY: Millis = 10_000;
 /// Beyond so many, only those of the commit at hand are kept.
 const MOST_VERSIONS: usize = 2 * limits::COMMIT_DOCS;
-const STEPS_PER_TICK: usize = 4;
+const STEPS_PER_TICK: usize = 3;
 const MICROS_PER_STEP: u64 = 2_000;
 
 #[derive(Debug, Default)]
 struct Lookup {
     versions: KnownVersions,
+    search: Option<Search>,
     kept_until: Millis,
 }
 
@@ -45,16 +48,27 @@ impl Lookups {
         self.spaces.get(space).map(|it| it.kept_until)
     }
 
+    pub fn search_in(&self, space: &Name) -> Option<Search> {
+        self.spaces.get(space)?.search
+    }
+
     /// Whether [`Self::on_edit`] needs what an edit of the space writes.
     pub fn follow(&self, space: &Name) -> bool {
         self.spaces.contains_key(space)
     }
 
-    pub fn on_edit(&mut self, space: &Name, headers: [&Header; 2], written: &[(DocId, Option<Versioned>)]) {
-        let Some(Lookup { versions, .. }) = self.spaces.get_mut(space) else { return };
+    pub fn on_edit(
+        &mut self,
+        space: &Name,
+        headers: [&Header; 2],
+        written: &[(DocId, Option<Versioned>)],
+        sought: Option<RequestKey>,
+    ) {
+        let Some(Lookup { versions, search, .. }) = self.spaces.get_mut(space) else { return };
+        search.iter_mut().zip(sought).for_each(|(search, key)| search.from = key);
         // A deletion and a restore change rows in other ways.
         if headers.iter().any(|header| header.is_off_limits()) {
-            versions.clear();
+            (*versions, *search) = Default::default();
         }
         for (id, doc) in written {
             versions.get_mut(id).into_iter().for_each(|it| *it = doc.as_ref().map_or(0, |doc| doc.version));
@@ -92,15 +106,38 @@ impl Shard {
         found
     }
 
-    pub(super) fn await_lookup(&mut self, now: Millis, commit: HeldWrite) -> Result<()> {
-        mark!("a commit waits while the versions that it expects are looked up");
-        let space = commit.1.clone();
-        self.waiting.barrier.hold(Reason::Lookup, commit)?;
+    /// `None` for a write that names no request.
+    pub(super) fn search_for(
+        &mut self,
+        context: &mut Context<'_>,
+        space: &Name,
+        write: &Request,
+    ) -> Result<Option<Search>> {
+        let Request::CancelRequest(EventId::Local { seq, .. }) = write.unguarded() else { return Ok(None) };
+        self.edit(context, space, |edit| edit.requests().search_for_request(*seq).map(Some))
+    }
+
+    /// True once the write can go on.
+    fn step_for(&mut self, context: &mut Context<'_>, space: &Name, write: &Request) -> Result<bool> {
+        if let Request::Commit(commit) = write {
+            let FoundVersions { versions, suffice } = self.look_up(context, space, commit)?;
+            self.waiting.lookups.remember(space, commit, versions);
+            return Ok(suffice);
+        }
+        let search = self.search_for(context, space, write)?;
+        self.waiting.lookups.spaces.entry(space.clone()).or_default().search = search;
+        Ok(search.is_none_or(|it| it.has_ended))
+    }
+
+    pub(super) fn await_lookup(&mut self, now: Millis, write: HeldWrite) -> Result<()> {
+        mark!("a write waits while the rows that it names are looked up");
+        let space = write.1.clone();
+        self.waiting.barrier.hold(Reason::Lookup, write)?;
         self.waiting.lookups.spaces.entry(space).or_default().kept_until = now + MEMORY;
         Ok(())
     }
 
-    /// Spaces take turns, each with its oldest commit.
+    /// Spaces take turns, each with its oldest write.
     pub(super) fn go_on_looking_up(&mut self, context: &mut Context<'_>) {
         let (now, waiting) = (context.now.mono, &mut self.waiting);
         waiting.lookups.spaces.retain(|space, lookup| {
@@ -110,39 +147,33 @@ impl Shard {
             now < lookup.kept_until
         });
         for _ in 0..STEPS_PER_TICK {
-            let Some((space, commit)) = self.next_to_look_up().filter(|_| context.admission.has_spare_time())
+            let Some((space, write)) = self.next_to_look_up().filter(|_| context.admission.has_spare_time())
             else {
                 return;
             };
             context.admission.on_chore(MICROS_PER_STEP);
-            let found = self.look_up(context, &space, &commit);
-            // A commit that goes on after a failure meets it itself, and reports it.
-            let is_through = found.as_ref().map_or(true, |found| found.suffice);
-            self.waiting.lookups.remember(&space, &commit, found.map_or(Vec::new(), |found| found.versions));
-            if is_through {
-                let commit = self.waiting.barrier.take_first(Reason::Lookup, &space);
-                self.let_through(context, Vec::from_iter(commit));
+            // A write that goes on after a failure meets it itself, and reports it.
+            if self.step_for(context, &space, &write).unwrap_or(true) {
+                let write = self.waiting.barrier.take_first(Reason::Lookup, &space);
+                self.let_through(context, Vec::from_iter(write));
             }
             self.waiting.lookups.last = Some(space);
         }
     }
 
-    fn next_to_look_up(&self) -> Option<(Name, Commit)> {
+    fn next_to_look_up(&self) -> Option<(Name, Request)> {
         let Lookups { spaces, last } = &self.waiting.lookups;
         let later = spaces
             .range::<Name, _>((last.as_ref().map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
         later.chain(spaces).find_map(|(space, _)| {
-            match self.waiting.barrier.first(Reason::Lookup, space)? {
-                Request::Commit(commit) => Some((space.clone(), commit.clone())),
-                _ => None,
-            }
+            Some((space.clone(), self.waiting.barrier.first(Reason::Lookup, space)?.clone()))
         })
     }
 
     /// For a space that has been closed to writes.
     pub(super) fn stop_looking_up(&mut self, context: &mut Context<'_>, space: &Name) {
         self.waiting.lookups.spaces.remove(space);
-        let commits = self.waiting.barrier.take(Reason::Lookup, space, |_| true);
-        self.let_through(context, commits);
+        let writes = self.waiting.barrier.take(Reason::Lookup, space, |_| true);
+        self.let_through(context, writes);
     }
 }

@@ -30,7 +30,7 @@ pub enum Reason {
     Alternation,
     /// They must take in the last change.
     Pacing,
-    /// The versions that it expects are being read.
+    /// The versions that it expects, or the request that it cancels, are being looked up.
     Lookup,
 }
 
@@ -143,6 +143,8 @@ impl Shard {
             Reason::Turn
         } else if can_outdate_a_wave && self.must_wait_in_line(context, space, request)? {
             Reason::Alternation
+        } else if self.search_for(context, space, request)?.is_some_and(|search| !search.has_ended) {
+            Reason::Lookup
         } else {
             return Ok(None);
         };
@@ -165,7 +167,7 @@ impl Shard {
             }
             (Reason::Alternation, write) => self.join_line(context, write)?,
             (Reason::Pacing, commit) => self.pace(context.now.mono, commit)?,
-            (Reason::Lookup, commit) => self.await_lookup(context.now.mono, commit)?,
+            (Reason::Lookup, write) => self.await_lookup(context.now.mono, write)?,
         }
         Ok(())
     }
