@@ -36,4 +36,5 @@ A cancelled timer is read only to keep the space's count right, since it may hav
 | The same near a space's limit | No row is read once the run has freed 40 MiB, which is more than it can add. |
 | A batch's keys, and clearing failures | Keys' rows are small, and clearing has steps of 512 KiB. |
 | An operator's cancel of a request | Its id does not say where its row lies. It waits like a commit while that is searched for, and an edit that moves the row tells the search. |
+| Removing derived values where some hold errors | Each is read to count those. A wave that would read over 16 MiB is refused, and comes again in parts. |
 | Starting requests | 2 MiB a tick, and then the rest of one host's turn. |

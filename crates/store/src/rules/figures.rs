@@ -7,20 +7,22 @@ use tidewell_model::request::BrokenIndex;
 use super::Edit;
 use crate::format::index_errors::is_index_error;
 use crate::format::rows::{DERIVED, FAILURES, INDEXES};
-use crate::format::{Span, decode};
+use crate::format::{Span, decode, encoded_size};
 use crate::part;
 use crate::problem::{Result, absent_if_malformed};
 
 impl Edit<'_, part::Values> {
-    /// Comes before a derived value is written or removed. It reads nothing in a space without errors.
-    pub(super) fn count_derived_error(&mut self, id: &DocId, is_error: bool) -> Result<()> {
-        let was_error = self.header.cold.trouble.derived_errors > 0
-            && absent_if_malformed(self.get(&DERIVED, id))?.is_some_and(|old| old.value.is_err());
+    /// Comes before a derived value is written or removed. Returns the bytes that it has read, which are none in a
+    /// space without errors.
+    pub(super) fn count_derived_error(&mut self, id: &DocId, is_error: bool) -> Result<usize> {
+        let may_be_error = self.header.cold.trouble.derived_errors > 0;
+        let old = if may_be_error { absent_if_malformed(self.get(&DERIVED, id))? } else { None };
+        let was_error = old.as_ref().is_some_and(|old| old.value.is_err());
         if is_error != was_error {
             let errors = self.header.derived_errors_mut();
             *errors = *errors + u64::from(is_error) - u64::from(was_error);
         }
-        Ok(())
+        Ok(old.as_ref().map_or(0, encoded_size))
     }
 
     /// The same for a row of an index.

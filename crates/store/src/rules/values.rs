@@ -3,15 +3,17 @@
 use tidewell_model::load::Versioned;
 use tidewell_model::prefetch::prefetch;
 use tidewell_model::wave::DerivedUpdate;
-use tidewell_model::{DocId, EventError, Json, Seq, Text, mark};
+use tidewell_model::{DocId, ErrorCode, EventError, Json, Seq, Text, mark};
 
 use crate::format::rows::{INDEXES, values_of};
 use crate::part;
-use crate::problem::Result;
-use crate::rules::Edit;
+use crate::problem::{Problem, Result};
+use crate::rules::{Edit, STEP_BYTES};
 
 /// Other threads have made a build's rows, so they are fetched early.
 const ROWS_AHEAD: usize = 16;
+/// A wave that would read more comes again in parts.
+const MOST_READ_TO_REMOVE: usize = 4 * STEP_BYTES;
 
 /// A write of a document, as a change feed tells of it.
 #[derive(Debug)]
@@ -59,17 +61,24 @@ impl Edit<'_, part::Values> {
     }
 
     pub(super) fn update_all_derived(&mut self, updates: &[DerivedUpdate], seq: Seq) -> Result<()> {
+        let mut removed_bytes = 0;
         for (at, update) in updates.iter().enumerate() {
             if let Some(DerivedUpdate::Row { id, value }) = updates.get(at + ROWS_AHEAD) {
                 prefetch(id.as_bytes());
                 value.iter().for_each(|value| prefetch(value.as_bytes()));
             }
-            self.update_derived(update, seq)?;
+            self.update_derived(update, seq, &mut removed_bytes)?;
+            if removed_bytes > MOST_READ_TO_REMOVE {
+                return Err(Problem::refused(
+                    ErrorCode::LimitExceeded,
+                    "the wave removes too many large values",
+                ));
+            }
         }
         Ok(())
     }
 
-    fn update_derived(&mut self, update: &DerivedUpdate, seq: Seq) -> Result<()> {
+    fn update_derived(&mut self, update: &DerivedUpdate, seq: Seq, removed_bytes: &mut usize) -> Result<()> {
         match update {
             DerivedUpdate::Set { id, value, node, .. } => {
                 if let Some(node) = node {
@@ -89,7 +98,7 @@ impl Edit<'_, part::Values> {
             DerivedUpdate::Remove { id } => {
                 self.followed().remove_node(id)?;
                 if !id.is_index() {
-                    self.count_derived_error(id, false)?;
+                    *removed_bytes += self.count_derived_error(id, false)?;
                     self.write_value(id, None, seq);
                 }
                 Ok(())

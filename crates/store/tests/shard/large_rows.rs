@@ -7,8 +7,8 @@ use tidewell_model::outbox::{Effect, HttpRequest, Policy};
 use tidewell_model::request::{Commit, Expect, Request, Response};
 use tidewell_model::storage::Table;
 use tidewell_model::version::SEVENTH;
-use tidewell_model::wave::Write;
-use tidewell_model::{ErrorCode, Seq};
+use tidewell_model::wave::{DerivedUpdate, Verdict, Wave, Write};
+use tidewell_model::{ErrorCode, EventErrorCode, Seq};
 use tidewell_store::HttpOrder;
 
 use crate::expect;
@@ -282,4 +282,22 @@ fn a_run_that_deletes_large_documents_on_a_nearly_full_disk_reads_only_some_of_t
         wave.handled.push(handled(event, Vec::new()));
     });
     assert!(world.disk.read_bytes.get() - before < ROWS * ROW_BYTES / 2);
+}
+
+#[test]
+fn a_wave_that_would_read_many_large_values_to_remove_them_has_to_come_in_parts() {
+    let world = &mut installed();
+    world.post("a");
+    let ids = Vec::from_iter((0..ROWS).map(|number| format!("@p/v{number}")));
+    ids.iter().for_each(|it| world.commit_wave("a", |wave| wave.derived.push(derived(it, &large(0)))));
+    let mut broken = derived("@p/broken", "0");
+    if let DerivedUpdate::Set { value, .. } = &mut broken {
+        *value = Some(failed(EventErrorCode::LimitExceeded));
+    }
+    world.commit_wave("a", |wave| wave.derived.push(broken));
+    for (count, verdict) in [(ROWS, Verdict::TooMuchDerived), (ROWS / 8, Verdict::Committed)] {
+        let derived = ids[..count].iter().map(|it| DerivedUpdate::Remove { id: id(it) }).collect();
+        let wave = Wave { derived, ..world.wave("a") };
+        assert_eq!(briefly(world, |world| world.judge("a", wave)), verdict);
+    }
 }
