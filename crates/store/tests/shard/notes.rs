@@ -95,3 +95,12 @@ fn a_new_trigger_hears_of_a_value_that_was_behind_only_if_something_that_it_rest
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a trigger that comes")]
+fn known_issue_a_trigger_that_comes_with_new_code_for_its_value_hears_of_an_earlier_write() {
+    let adding_a_trigger =
+        |world: &mut World| _ = world.ok("a", deploy("p", code("more", &["d"], &["@p/d"])));
+    let told = told_after_a_deploy(adding_a_trigger, false);
+    assert!(!told.contains(&"p".to_owned()), "known issue: a trigger that comes with new code is told");
+}
