@@ -30,9 +30,11 @@ A knock is never stored and moves no mark. If the target's mark is not where the
 
 An event already names the first of its chain. All spaces whose newest events have one origin are a crowd, however many relays lie between, and so are all that timers have woken. Eight of a crowd are in the rota, and each that leaves lets another in, which is taken to be as slow as the others were. A space leaves its crowd once a client posts, writes or reads there.
 
-A crowd is owed an eighth of the thread, or half if its runs are quick. An ordinary send is a crowd of one, and costs one entry in a hash map.
+A crowd is owed an eighth of the thread, and quick timers half, since their leader has paced them. An ordinary send is a crowd of one, and costs one entry in a hash map.
 
 **What went wrong.** With only that, the test's steady trip still took 547 ms beside 600 cold spaces. A space has no events while it opens, and so no origin, and each answer to it earned a stint that did nothing. A space that is not open now gets none.
+
+At first any crowd of quick runs was owed half. But only runs are timed, and not their waves. A broadcast whose 2,000 handlers each made 20 requests raised the p99 of steady spaces, which took 60% of the lane, to 926 and 689 ms in its two seconds. With an eighth it was 610 and 167, in one run on a crowded host.
 
 **On real nodes** of one lane, eight steady spaces each posted five times a second, and each post sent an event to another of them. These are the longest waits in 20 s, in ms.
 
@@ -44,7 +46,7 @@ A crowd is owed an eighth of the thread, or half if its runs are quick. An ordin
 | A broadcast to 30,000 spaces, at 2 ms each | 108 | 401 |
 | A tick of 30,000 spaces, at 2 ms each | 35 | 60 |
 
-**What is left.** A broadcaster's posts are not slowed by its crowd's backlog until that reaches a space's limits. A crowd of quick runs may take half of a lane, so it delays steady spaces that need more than the other half. And a space whose client posts runs its part of the crowd at once.
+**What is left.** A broadcaster's posts are not slowed by its crowd's backlog until that reaches a space's limits. A space whose client posts runs its part of the crowd at once.
 
 ## Allowances
 

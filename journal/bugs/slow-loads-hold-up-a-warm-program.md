@@ -20,4 +20,4 @@ The last row also held with 6,000 programs, with loads of 500 ms, and in an outa
 
 **What is left.** An event that needs a load, and comes while four others have just taken the short places, waits among the slow ones. The slow ones themselves still lose their reads and load them again.
 
-**Test.** `slow_loads_that_fill_the_memory_hold_up_no_other_program`.
+**Tests.** `slow_loads_that_fill_the_memory_hold_up_no_other_program`, `known_issue_an_event_that_comes_amid_slow_ones_…`.

@@ -22,7 +22,9 @@ const PATIENCE_PER_PLACE: Millis = 12;
 pub struct Origin(u64);
 
 impl Origin {
-    const CLOCK: Self = Self(0);
+    pub(super) const CLOCK: Self = Self(0);
+    #[cfg(test)]
+    pub(super) const OTHER: Self = Self(1);
 
     /// `None` if it comes straight from a client.
     pub fn of(event: &Event) -> Option<Self> {
@@ -70,8 +72,6 @@ impl Crowd {
 pub(super) struct Crowds {
     all: HashMap<Origin, Crowd>,
     tickets: BTreeMap<SpaceId, (Origin, Ticket)>,
-    /// Those that have spaces waiting, with how many.
-    large: BTreeMap<Origin, usize>,
     last_ticket: u64,
 }
 
@@ -95,7 +95,6 @@ impl Crowds {
             self.last_ticket += 1;
             crowd.waiting.insert((has_begun, self.last_ticket), (space, demand));
             self.tickets.insert(space, (origin, (has_begun, self.last_ticket)));
-            *self.large.entry(origin).or_default() += 1;
         }
         may_enter
     }
@@ -106,17 +105,9 @@ impl Crowds {
             return false;
         };
         self.all.get_mut(&old).expect("a ticket has its crowd").waiting.remove(&ticket);
-        self.hand_in(space, old);
+        self.tickets.remove(&space);
         self.forget_if_gone(old);
         true
-    }
-
-    fn hand_in(&mut self, space: SpaceId, origin: Origin) {
-        self.tickets.remove(&space);
-        match self.large.get_mut(&origin) {
-            Some(count @ 2..) => *count -= 1,
-            _ => _ = self.large.remove(&origin),
-        }
     }
 
     fn forget_if_gone(&mut self, origin: Origin) {
@@ -138,14 +129,16 @@ impl Crowds {
         let crowd = self.all.get_mut(&origin)?;
         let is_overdue = now >= crowd.moved_at + PATIENCE_PER_PLACE * Millis::from(crowd.in_rota);
         let (space, demand) = (crowd.in_rota < PLACES || is_overdue).then(|| crowd.take_next(now))??;
-        self.hand_in(space, origin);
+        self.tickets.remove(&space);
         Some((space, demand))
     }
 
-    /// Whether the spaces that wait are all quick, if any do.
-    pub fn are_quick(&self) -> Option<bool> {
-        let is_quick =
-            |origin| Demand { appetite: self.all[origin].appetite, ..Demand::default() }.is_quick();
-        (!self.large.is_empty()).then(|| self.large.keys().all(is_quick))
+    pub fn has_any_waiting(&self) -> bool {
+        !self.tickets.is_empty()
+    }
+
+    pub fn has_quick_timers(&self) -> bool {
+        let timers = self.all.get(&Origin::CLOCK).filter(|it| !it.waiting.is_empty());
+        timers.is_some_and(|it| Demand { appetite: it.appetite, ..Demand::default() }.is_quick())
     }
 }

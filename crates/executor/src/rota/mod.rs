@@ -35,7 +35,7 @@ const LONGEST_BACKLOG: usize = 256;
 const MOST_SURPRISE: Duration = Duration::from_micros(500);
 /// What a stint counts for at least, since only its runs are timed.
 const SHORTEST_STINT: Duration = Duration::from_micros(50);
-/// Of each millisecond, for slow crowds and for quick ones. These are soon done, and may be what clients' events lead to.
+/// Of each millisecond, and the same while quick timers wait, which their leader has already fired at the lane's pace.
 const OWED_TO_CROWDS: [Duration; 2] = [Duration::from_micros(125), Duration::from_micros(500)];
 /// A longer round counts as this.
 const LONGEST_ROUND: Millis = 20;
@@ -174,8 +174,8 @@ impl Rota {
 
     pub fn tick(&mut self, now: Millis) {
         let passed = now.saturating_sub(std::mem::replace(&mut self.ticked_at, now)).min(LONGEST_ROUND);
-        if let Some(are_quick) = self.crowds.are_quick() {
-            self.owed += OWED_TO_CROWDS[usize::from(are_quick)] * passed as u32;
+        if self.crowds.has_any_waiting() {
+            self.owed += OWED_TO_CROWDS[usize::from(self.crowds.has_quick_timers())] * passed as u32;
         }
     }
 
@@ -253,6 +253,26 @@ mod tests {
             let (longest_wait, _) = contest(&vec![(stint, 100_000); floods], 2 * EVENT);
             assert!(longest_wait < 10_000, "{longest_wait} µs beside {floods} with stints of {stint}");
         }
+    }
+
+    /// How many stints a late round is owed after each tick, while 1,000 spaces of one origin wait.
+    fn owed_to_a_crowd(origin: Origin, stint: u64) -> usize {
+        let (mut rota, mut stints) = (Rota::default(), 0);
+        (0..1_000).for_each(|space| rota.wake(space, Demand { origin: Some(origin), ..demand(0, 1) }, 0));
+        for tick in 0..=10 {
+            rota.tick(10 * tick);
+            while rota.is_owed_time() && rota.next(0).is_some() {
+                rota.charge(Duration::from_micros(stint));
+                stints += usize::from(tick > 5);
+            }
+        }
+        stints / 5
+    }
+
+    #[test]
+    fn a_crowd_is_owed_a_share_of_the_time_and_not_a_stint_for_each_space() {
+        let owed = [(Origin::OTHER, SLICE), (Origin::OTHER, 2 * EVENT), (Origin::CLOCK, 2 * EVENT)];
+        assert_eq!(owed.map(|(origin, stint)| owed_to_a_crowd(origin, stint)), [1, 13, 51]);
     }
 
     #[test]
