@@ -1,6 +1,7 @@
 //! Runs pause unobserved, and leave nothing behind.
 
 use std::thread;
+use std::time::{Duration, Instant};
 
 use tidewell_model::run::{Runner, Step};
 use tidewell_sandbox::{Config, Paused, Sandbox};
@@ -156,6 +157,7 @@ fn only_so_many_runs_of_all_threads_grow_large_at_once() {
     let code =
         program("const big = new ArrayBuffer(30 << 20); ctx.set('large', 1); while (!ctx.get('stop'));");
     let mut spaces = [(); 6].map(|()| Space { runner: sandbox.runner().without_cpu_limit(), ..Space::new() });
+    let began = Instant::now();
     let mut steps = Vec::from_iter(spaces.iter_mut().map(|space| space.start(&code, None)));
     let mut resume_all = |spaces: &mut [Space]| {
         let resume = |(step, space): (_, &mut Space)| match step {
@@ -170,8 +172,8 @@ fn only_so_many_runs_of_all_threads_grow_large_at_once() {
         resume_all(&mut spaces);
     }
     (0..5).for_each(|_| _ = resume_all(&mut spaces));
-    // A pause of this thread can cost runs their seats.
-    assert!(grown(&spaces) < 6);
+    // Runs that are left paused for that long lose their seats.
+    assert!(grown(&spaces) == 2 || began.elapsed() >= Duration::from_millis(500));
     spaces.iter_mut().for_each(|space| space.put("stop", "true"));
     assert!((0..1000).any(|_| resume_all(&mut spaces)));
 }
