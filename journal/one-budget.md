@@ -77,10 +77,13 @@ These are the highest resident peaks of three real nodes with `--memory 128MiB`,
 | 4,000 spaces get an event of 250 KB | 265 |
 | 100 spaces build 16 indexes over 8 MB | 270 |
 | Four times those two at once, with a kill or a pause about every 17 s | 390 |
+| Ten times those two, with the same faults. It was stopped unfinished after seven minutes. | 406 |
+| 15,000 spaces write 8 MB each, with a fault a minute. It was stopped unfinished after fifteen minutes. | 636 |
 | Six spaces with 900 configs of 250 KB each | 240, and 1,042 before configs could be evicted |
 
 ## What stays
 
+- [Six loads together](bugs/several-large-loads-together-pass-the-allowance.md) still pass the allowance, by about a fifth.
 - Waves that a shard cannot take stay in memory until it can. [Several such shards](bugs/stalled-shards-hold-up-large-runs.md) can hold all that large runs may have.
 - An open space keeps [what its programs declare](bugs/some-memory-is-beyond-the-budget.md).
 - Each lane may pass its cache's share by 16 MiB, and its lines of small readers by up to 80 more. No load was built for that with many lanes.
