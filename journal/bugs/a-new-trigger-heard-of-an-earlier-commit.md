@@ -10,6 +10,8 @@
 
 **Not chosen.** The earlier fix makes all writes wait until the values have caught up. After any ordinary write, that would let a deploy stop a space for as long as its slowest value takes.
 
+**What failed.** At first it also kept back a change that no write had made: a deploy's own triggers can make a value too large, and so an error. Two tests in `api/trigger_limits.rs` showed that. A change to or from an error is now always told, and a further deploy with such triggers ends the muting.
+
 **What stays.** If the same deploy replaces the program of the value, or an input is written before the value is stored, one evaluation has both changes, and the trigger is told. So is a confined program that is owed deferred events.
 
 **Cost.** One more row for each written document, until the followed values are current. A new kind of row, so it begins at `finalize`.

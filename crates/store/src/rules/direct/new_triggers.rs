@@ -1,6 +1,9 @@
 //! A derived value is stored some time after the change that it follows from, and a trigger may be deployed in between. That
 //! trigger hears of the value only if something that it rests on has changed since, which the [notes](super::notes) tell.
 //! Nothing waits for this. From version 7.
+//!
+//! A value can also become an error, or cease to be one, without any write: for example by the size of its triggers' events.
+//! So such a change is always told, and so is any after the triggers have changed again.
 
 use std::collections::BTreeSet;
 
@@ -10,7 +13,7 @@ use tidewell_model::wave::Wave;
 use tidewell_model::{DocId, Name, Text, mark};
 
 use super::notes::LazySearch;
-use crate::format::rows::NEW_TRIGGERS;
+use crate::format::rows::{DERIVED, NEW_TRIGGERS};
 use crate::format::{Notes, Span};
 use crate::part;
 use crate::problem::{Problem, Result, absent_if_malformed};
@@ -38,6 +41,19 @@ impl Edit<'_, part::Followed> {
         }
     }
 
+    /// Those of earlier deploys.
+    pub(in crate::rules) fn forget_new_triggers(&mut self) -> Result<()> {
+        let mut keys = Vec::new();
+        if self.before.cold.expiry.notes == Notes::Taken {
+            self.stored.scan(&NEW_TRIGGERS, &Span::all(), |key, _| {
+                keys.push(key.to_vec());
+                Ok(true)
+            })?;
+        }
+        keys.iter().for_each(|key| self.delete_scanned(&NEW_TRIGGERS, key));
+        Ok(())
+    }
+
     /// Keeps those of a value's triggers that may be older than its change.
     pub(in crate::rules) fn keep_earlier_triggers(
         &mut self,
@@ -45,7 +61,10 @@ impl Edit<'_, part::Followed> {
         triggers: &mut Vec<(Text, Name)>,
         search: &mut LazySearch<'_>,
     ) -> Result<()> {
-        if !self.takes_notes() {
+        if !self.takes_notes()
+            || self.header.cold.trouble.derived_errors > 0
+                && absent_if_malformed(self.stored.get(&DERIVED, id))?.is_some_and(|old| old.value.is_err())
+        {
             return Ok(());
         }
         for (prefix, program) in std::mem::take(triggers) {

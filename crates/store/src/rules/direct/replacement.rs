@@ -224,6 +224,9 @@ impl Edit<'_, part::Programs> {
         let had_derived_values = self.header.cold.setup.deriving_programs > 0;
         let (programs, skips_triggers) = (write(self, seq)?, self.header.cold.life.restoring.is_some());
         *self.cache.followed_inputs_mut() = None;
+        if changes_followers {
+            self.followed().forget_new_triggers()?;
+        }
         programs.iter().for_each(|(name, _)| self.usage().forget_failed_queries(name));
         self.changes().record_change(
             Change { seq, docs: Vec::new(), programs, skips_triggers, is_upgrade },

@@ -267,7 +267,7 @@ impl Edit<'_, part::Triggers> {
             if telling == Telling::Gap {
                 (firing.change.failure, firing.change.is_gap) =
                     (Some(EventError::new(EventErrorCode::LoadFailed, GAP)), true);
-            } else {
+            } else if value.is_none_or(|value| value.is_ok()) {
                 self.followed().keep_earlier_triggers(id, &mut firing.triggers, search)?;
             }
             // Only triggers that were installed since it was stored can make its `before` too much.
