@@ -1,4 +1,4 @@
-//! Lets only so many runs grow at once, in the order in which they asked. Runs that were admitted small could otherwise all grow.
+//! Lets only so many runs grow at once, whose spaces take turns. Runs that were admitted small could otherwise all grow.
 //!
 //! A run first needs its runner's one turn, then one of the node's seats for medium runs, and then one of its few for large runs.
 //! It waits only for a later one of these than it has, so none waits in a circle.
@@ -8,6 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tidewell_model::SpaceHash;
 use tidewell_model::limits::RUN_MEMORY_BYTES;
 
 /// Any run may grow by this much.
@@ -24,7 +25,7 @@ type Ticket = Arc<Mutex<Instant>>;
 pub struct Turns {
     most: usize,
     taken: Vec<Weak<Mutex<Instant>>>,
-    line: VecDeque<Weak<Mutex<Instant>>>,
+    line: VecDeque<(SpaceHash, Weak<Mutex<Instant>>)>,
 }
 
 impl Turns {
@@ -32,7 +33,7 @@ impl Turns {
         Self { most, taken: Vec::new(), line: VecDeque::new() }
     }
 
-    fn admits(&mut self, ticket: &mut Option<Ticket>, now: Instant) -> bool {
+    fn admits(&mut self, ticket: &mut Option<Ticket>, space: SpaceHash, now: Instant) -> bool {
         let ticket = ticket.get_or_insert_with(|| Arc::new(Mutex::new(now)));
         let is_it = |other: &Weak<_>| other.as_ptr() == Arc::as_ptr(ticket);
         *ticket.lock() = now;
@@ -42,13 +43,17 @@ impl Turns {
         let is_kept =
             |it: &Weak<Mutex<Instant>>| it.upgrade().is_some_and(|seen| now - *seen.lock() < PATIENCE);
         self.taken.retain(is_kept);
-        self.line.retain(is_kept);
-        let place = self.line.iter().position(is_it).unwrap_or_else(|| {
-            self.line.push_back(Arc::downgrade(ticket));
+        self.line.retain(|(_, it)| is_kept(it));
+        let place = self.line.iter().position(|(_, it)| is_it(it)).unwrap_or_else(|| {
+            self.line.push_back((space, Arc::downgrade(ticket)));
             self.line.len() - 1
         });
         let has_room = self.taken.len() + place < self.most;
-        self.taken.extend(has_room.then(|| self.line.remove(place)).flatten());
+        if has_room {
+            self.taken.extend(self.line.remove(place).map(|(_, it)| it));
+            // The space's other runs go to the end, in their order.
+            self.line.make_contiguous().sort_by_key(|(other, _)| *other == space);
+        }
         has_room
     }
 }
@@ -83,18 +88,25 @@ pub struct Tickets {
 }
 
 impl Tickets {
-    pub fn ask(&mut self, bytes: usize, own: &mut Turns, seats: &Seats, now: Instant) -> Verdict {
-        if !own.admits(&mut self.turn, now) {
+    pub fn ask(
+        &mut self,
+        space: SpaceHash,
+        bytes: usize,
+        own: &mut Turns,
+        seats: &Seats,
+        now: Instant,
+    ) -> Verdict {
+        if !own.admits(&mut self.turn, space, now) {
             (self.medium, self.large) = (None, None);
             return Verdict::BehindItsRunners;
         }
-        if self.large.is_none() && !seats.medium.lock().admits(&mut self.medium, now) {
+        if self.large.is_none() && !seats.medium.lock().admits(&mut self.medium, space, now) {
             return Verdict::BehindOtherThreads;
         } else if bytes <= MEDIUM_BYTES {
             return Verdict::Allowed(MEDIUM_BYTES);
         }
         self.note_slice(now);
-        if !seats.large.lock().admits(&mut self.large, now) {
+        if !seats.large.lock().admits(&mut self.large, space, now) {
             return Verdict::BehindOtherThreads;
         }
         self.medium = None;
@@ -115,12 +127,23 @@ mod tests {
     fn a_run_that_waits_to_grow_goes_before_those_that_ask_later() {
         let (mut turns, now) = (Turns::new(1), Instant::now());
         let mut runs = [None, None, None, None];
-        assert_eq!([0, 1].map(|run| turns.admits(&mut runs[run], now)), [true, false]);
+        assert_eq!([0, 1].map(|run| turns.admits(&mut runs[run], 0, now)), [true, false]);
         runs[0] = None;
-        assert_eq!([2, 1, 2].map(|run| turns.admits(&mut runs[run], now)), [false, true, false]);
+        assert_eq!([2, 1, 2].map(|run| turns.admits(&mut runs[run], 0, now)), [false, true, false]);
         runs[1] = None;
         // The third is no longer resumed, and must not hold the line up for good.
-        assert_eq!([now, now + PATIENCE].map(|at| turns.admits(&mut runs[3], at)), [false, true]);
+        assert_eq!([now, now + PATIENCE].map(|at| turns.admits(&mut runs[3], 0, at)), [false, true]);
+    }
+
+    #[test]
+    fn a_spaces_many_runs_go_ahead_of_another_spaces_only_once() {
+        let (mut turns, now) = (Turns::new(1), Instant::now());
+        let mut runs = Vec::from_iter((0..300).map(|_| 1).chain([2]).map(|space| (space, None)));
+        let mut next = || {
+            let admitted = Vec::from_iter(runs.iter_mut().map(|(space, it)| turns.admits(it, *space, now)));
+            runs.remove(admitted.iter().position(|&it| it).unwrap()).0
+        };
+        assert_eq!([(); 4].map(|()| next()), [1, 1, 2, 1]);
     }
 
     #[test]
@@ -130,7 +153,7 @@ mod tests {
         let mut runs = Vec::from_iter((0..128).map(|it| (wanted(it), Turns::new(1), Tickets::default())));
         while !runs.is_empty() {
             let verdicts =
-                Vec::from_iter(runs.iter_mut().map(|(bytes, own, it)| it.ask(*bytes, own, &seats, now)));
+                Vec::from_iter(runs.iter_mut().map(|(bytes, own, it)| it.ask(0, *bytes, own, &seats, now)));
             let allowed = |it: &Verdict| if let Verdict::Allowed(bytes) = *it { bytes } else { 0 };
             assert!((1..=384 << 20).contains(&verdicts.iter().map(allowed).sum::<usize>()));
             let mut verdicts = verdicts.iter();

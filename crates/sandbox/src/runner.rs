@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use tidewell_model::outbox::Effect;
 use tidewell_model::program::Code;
 use tidewell_model::run::{Host, RunOutput, RunSpec, Runner, Step};
-use tidewell_model::{CodeHash, HashSet};
+use tidewell_model::{CodeHash, HashSet, SpaceHash};
 
 use crate::calls::{Ending, Job, Task, exceeded};
 use crate::cpu_meter::{CpuMeter, thread_cpu_time};
@@ -63,6 +63,7 @@ pub struct Paused {
     /// What deep calls have added to its stacks.
     stack_bytes: usize,
     hold: Option<MemoryHold>,
+    space: SpaceHash,
     tickets: growth::Tickets,
 }
 
@@ -122,6 +123,7 @@ impl SandboxRunner {
     pub(crate) fn start_job(&mut self, job: Job, host: &mut dyn Host) -> Step<Paused> {
         let mailbox = Arc::new(Mailbox::default());
         let cpu_limit = Duration::from_millis(job.bounds.cpu_ms.unwrap_or_default().get());
+        let space = job.space.space_hash();
         let course = Box::pin(course::run(self.pool.clone(), job, mailbox.clone()));
         self.resume(
             Paused {
@@ -134,6 +136,7 @@ impl SandboxRunner {
                 was_forgiven: false,
                 stack_bytes: 0,
                 hold: None,
+                space,
                 tickets: Default::default(),
             },
             host,
@@ -144,7 +147,7 @@ impl SandboxRunner {
     fn may_go_on(&mut self, run: &mut Paused, now: Instant) -> bool {
         let mut letters = run.mailbox.lock();
         if letters.wanted_bytes > 0 {
-            match run.tickets.ask(letters.wanted_bytes, &mut self.turns, &self.shared.seats, now) {
+            match run.tickets.ask(run.space, letters.wanted_bytes, &mut self.turns, &self.shared.seats, now) {
                 Verdict::Allowed(bytes) => letters.allowed_bytes = bytes,
                 Verdict::BehindItsRunners => {
                     letters.allowed_bytes = 0;
