@@ -51,8 +51,13 @@ Instead a follower pays no heed to a leader whose envelopes are 1.2 s late, if t
 
 A host's link now has a queue each way. `run_choked_link` holds it to 10 to 60%, one way or both, among three to six machines. In ten seeds the longest wait was 1.6 to 4.7 s, and no post failed.
 
+## On six machines
+
+At 25,000 events a second, a store whose link was held to 100 Mbit/s led nothing after 3 s, and got nothing back. Calls at other nodes waited 2.3 s at most. 10,221 events were missed, and clients with sockets to it waited up to 21 s.
+
 ## What is left
 
+- For 5 s after that link was freed, the p99 was 2 s at the other nodes too, while it caught up.
 - Calls through the choked node itself wait as long as its link makes them, and its copies lag.
 - If only the way out is choked, the store looks sound once it leads nothing. It gets shards again after the minute, one at a time, until it chokes again.
 - A queue that stays under 400 ms moves nothing.

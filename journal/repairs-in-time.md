@@ -13,7 +13,7 @@ At the brief's size on six machines a store holds 11 GiB. Its two teammates must
 | A higher least pace for all | Not built. Most repairs are small, and would harm events for nothing. |
 | The planner names a deadline | Not built. It needs a new order, and so does nothing before `finalize`. |
 | The least pace doubles for each 4 s in which it holds copies back | Built first. It needs no sizes, but also hurries a repair that would soon have ended: see the table. |
-| **The least pace goes by what the store holds** | Kept. A lost store held about as much. It is all of that in 75 s while a group lacks a voter, and otherwise in 240 s, up to 51 MiB/s. A store of under 600 MiB copies as gently as before. |
+| **The least pace goes by what the store holds** | Kept. A lost store held about as much. It was first all of that in 75 s while a group lacks a voter, and otherwise in 240 s: see [six machines](#on-six-machines). |
 
 Four other things stood between that pace and the copy. These changes were reasoned, and none was measured by itself.
 
@@ -34,7 +34,7 @@ One of four nodes of one core is killed under `bench tidewell --scale 0.1 --doc-
 | 15,000, which saturates the three | Before | 82 | 23,487 | 774 |
 | | By what the store holds | 62 | 48,588 | 931 |
 
-At 15,000 they also missed events after the repair: 36,132 in 36 s before, and 7,577 in 55 s now. **These stores are too small to raise the least pace,** so the runs show only the other changes. Only a simulation has run that.
+At 15,000 they also missed events after the repair: 36,132 in 36 s before, and 7,577 in 55 s now. **These stores are too small to raise the least pace,** so the runs show only the other changes.
 
 **The cost:** a full-size repair no longer gives way to events at all, so a cluster that has no room refuses more while it lasts.
 
@@ -53,3 +53,13 @@ The first row was a wrong guess: that the two sources would lead half each. Busy
 The last is a bug of its own. While a store's shards waited their turn to come back, it still looked short, and was given other teams' shards too. Each of those takes three new copies.
 
 And the controller hears a returned store before its leaders do. If they still called it lost, it counted as stuck, and got no copy for ten minutes. It must now have been up for 5 s for that.
+
+## On six machines
+
+At the brief's size and peak, that form missed both targets: 17 of 24 copies were back after 120 s and the last after 172, and 14 had returned after 300 s.
+
+| What the samples showed | Change |
+|---|---|
+| A source sent about 80 MB/s of packed rows, which by our estimate is the greatest pace. A copy of 480 MB of files was about 560 MB on the way, so rows are far larger than we had allowed for. | A repair's least pace is the store's size in 50 s, up to 256 MiB/s. Other copies get it in 160 s, up to 77. |
+| Only leaders sent, since the newest state was chosen. In the return, both copies came from one store, while its teammate sent nothing. | Any sound copy within 100 entries of the newest may be a new copy's source. |
+| The returned store was 20% busy, and took two at a time. | It takes four. |

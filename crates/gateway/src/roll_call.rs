@@ -16,6 +16,10 @@ use tidewell_model::{Millis, NodeId, ShardId};
 const CALL_AFTER: Millis = 200;
 /// For a shard whose leader may be silent.
 const CALL_FOR_NEWS_AFTER: Millis = 100;
+/// That is one which has not answered for so long. No election ends sooner.
+const SILENT_AFTER: Millis = 300;
+/// A follower that has taken so long is spared those questions for a while, or they would keep an overload going.
+const BUSY_AFTER: Millis = 100;
 /// For a copy that has already been called since the call began.
 const CALL_AGAIN_AFTER: Millis = 2_000;
 /// By then a copy whose link broke earlier has had time to answer.
@@ -31,6 +35,7 @@ pub struct RollCall {
     awaited: BTreeSet<NodeId>,
     /// When these shards' followers were last asked who leads.
     sought_at: BTreeMap<ShardId, Millis>,
+    busy_until: BTreeMap<NodeId, Millis>,
 }
 
 impl RollCall {
@@ -46,11 +51,18 @@ impl RollCall {
 
     /// For a call that began at `since`. An answer tells of one shard only, and a silent machine has led many.
     pub fn seek_leader(&mut self, now: Millis, since: Millis, route: &Route, ask: impl FnMut(NodeId)) {
-        let is_overdue =
-            |copy: &NodeId| self.awaited.contains(copy) && now >= self.called_at[copy] + CALL_FOR_NEWS_AFTER;
+        let followers = || route.replicas.iter().copied().filter(|&it| Some(it) != route.leader);
+        let is_out_for = |copy, span| self.awaited.contains(&copy) && now >= self.called_at[&copy] + span;
+        for copy in followers().filter(|&it| is_out_for(it, BUSY_AFTER)) {
+            self.busy_until.insert(copy, now + CALL_AGAIN_AFTER);
+        }
         let is_due = self.sought_at.get(&route.shard).is_none_or(|at| now >= at + CALL_FOR_NEWS_AFTER);
-        if now >= since + CALL_AFTER && is_due && route.leader.is_some_and(|it| is_overdue(&it)) {
-            route.replicas.iter().copied().filter(|it| !self.awaited.contains(it)).for_each(ask);
+        if now >= since + CALL_AFTER && is_due && route.leader.is_some_and(|it| is_out_for(it, SILENT_AFTER))
+        {
+            self.busy_until.retain(|_, until| now < *until);
+            followers()
+                .filter(|it| !self.awaited.contains(it) && !self.busy_until.contains_key(it))
+                .for_each(ask);
             self.sought_at.retain(|_, at| now < *at + CALL_FOR_NEWS_AFTER);
             self.sought_at.insert(route.shard, now);
         }
@@ -126,7 +138,7 @@ mod tests {
                 roll_call.is_hopeless(now, 0, &COPIES, drop);
             }
         }
-        assert_eq!(Vec::from_iter(asked.into_values()), [7; 6]);
+        assert_eq!(Vec::from_iter(asked.into_values()), [5; 6]);
     }
 
     #[test]

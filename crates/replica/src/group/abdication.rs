@@ -43,7 +43,11 @@ impl<T> Group<T> {
         let (layout, patience) = (&self.record.layout, context.config.election_ms / 2);
         let is_prompt =
             |&it: &NodeId| it == context.me() || context.peers.is_prompt(it, patience, context.now);
-        if !context.peers.is_stale(leader) || layout.voters().filter(is_prompt).count() < layout.quorum() {
+        // A busy node is late itself, and elections would add to its work.
+        if !context.peers.is_stale(leader)
+            || context.pace.delay >= context.config.heartbeat_ms
+            || layout.voters().filter(is_prompt).count() < layout.quorum()
+        {
             self.election.hear_leader(context.now);
         }
     }
