@@ -6,7 +6,9 @@
 
 **Why no node can mend it.** Take a second history, in which nothing was held back and the operator means to make the first change once more. The node gets the same bytes at the same time on an open connection. It must act in the second history, and so acts in the first. Only the request could tell them apart, by a key, a date or the revision that it was planned from. To demand one [breaks every plain `curl` line](../late-steps.md#changes-without-a-key).
 
-**Fix, for the command.** `cluster recover`, `resume` and `give-up` make a dry run, and their order names its `revision`. That is a hash of the groups that cannot go on, with their copies' generations and boots. The node that would act compares it with its own survey. If it differs the node refuses, and the command plans again. The map's version would not do: it changes all the time while the control group runs, and not at all while that is down. A date would need a known time, which these commands must do without.
+**Fix, for the command.** `cluster recover`, `resume` and `give-up` make a dry run, and their order names its `revision`. That is a hash of the groups that cannot go on, with their copies' generations, terms and boots. The node that would act compares it with its own survey. If it differs the node refuses, and the command plans again. The map's version would not do: it changes all the time while the control group runs, and not at all while that is down. A date would need a known time, which these commands must do without.
+
+The first version left the terms out. A tester then held an order back through an outage that ended by the stores' return, which changes neither a generation nor the survivor's boot, and lost 12 of 12 confirmed writes in the next. A survivor that was cut off for all of the time in between still cannot tell the two outages apart.
 
 The other requests need nothing. A name is removed only once, and `init` needs empty seeds. A late `finalize` would have to be held until the next release runs on every node.
 

@@ -247,7 +247,8 @@ mod tests {
             _ => None,
         });
         assert_eq!(conclusion(&mut asked(true, revision, |_| {}), OVER), (vec![(1, Ok(2))], 6));
-        let changes: [fn(&mut Holding); 2] = [|it| it.route.generation += 1, |it| it.boot += 1];
+        let changes: [fn(&mut Holding); 3] =
+            [|it| it.route.generation += 1, |it| it.route.term += 1, |it| it.boot += 1];
         for change in changes {
             let mut member = asked(true, revision, change);
             assert_eq!(conclusion(&mut member, OVER), (vec![(1, Err(ErrorCode::Outdated))], 0));

@@ -1,9 +1,11 @@
 //! An order can be held back on its way, until the same stores are away again. So it may name the outage that it is for.
 //!
 //! No control group is there to number outages, and no clock may be known. But a group that is taken over or given up gets
-//! a new generation, and one that waits to be resumed has stores that have booted anew.
+//! a new generation, one whose stores return gets a new term, and one that waits to be resumed has stores that have booted
+//! anew. No term begins without a majority.
 
 use tidewell_model::cluster::Stranded;
+use tidewell_model::routing::Route;
 use tidewell_model::{ApiError, ErrorCode};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -17,12 +19,12 @@ impl Salvage {
 
     /// Fails unless the order was planned from the same. One that finds no such group can do no harm.
     pub fn revision_of(&self, atlas: &Atlas, stranded: &[Stranded]) -> Result<u64, ApiError> {
-        let copies = self.copies_by_group(atlas);
+        let (copies, age_of) = (self.copies_by_group(atlas), |route: &Route| (route.generation, route.term));
         let states = Vec::from_iter(stranded.iter().map(|&Stranded { group, .. }| {
             let copies = copies.get(&group).into_iter().flatten();
-            let copies = Vec::from_iter(copies.map(|(store, it)| (store, it.route.generation, it.boot)));
+            let copies = Vec::from_iter(copies.map(|(store, it)| (store, age_of(&it.route), it.boot)));
             // A node's map may be behind the copies, and catch up at any moment.
-            (group, copies.is_empty().then(|| atlas.generation(group)), copies)
+            (group, atlas.route(group).filter(|_| copies.is_empty()).map(age_of), copies)
         }));
         let revision = xxh3_64(&postcard::to_allocvec(&states).expect("numbers encode"));
         if self.planned_from.is_some_and(|it| it != revision) && !stranded.is_empty() {
