@@ -375,6 +375,11 @@ impl Admission {
         self.new_work.is_closed = true;
     }
 
+    /// A call has taken far more than its weight said, so no further client's call goes on in this round.
+    pub(crate) fn use_up_round(&mut self) {
+        self.new_work.use_up_round();
+    }
+
     /// A round takes in only so much, so that runs and small calls are never kept waiting. True if the next may find more.
     pub fn end_round(&mut self) -> bool {
         let may_have_room = std::mem::take(&mut self.has_moved) && self.new_work.has_turns();
@@ -491,7 +496,7 @@ impl Admission {
 
 impl Arrival {
     /// All else finishes work that was already accepted, or is rare.
-    fn is_new_work(&self) -> bool {
+    pub(crate) fn is_new_work(&self) -> bool {
         matches!(
             self.request,
             Request::Post { .. } | Request::PostAll(_) | Request::Hook(_) | Request::Commit(_)

@@ -341,6 +341,10 @@ impl Queue {
         std::mem::take(&mut self.taken_this_round) >= ROUND_WEIGHT && self.has_turns()
     }
 
+    pub fn use_up_round(&mut self) {
+        self.taken_this_round = self.taken_this_round.max(2 * ROUND_WEIGHT);
+    }
+
     pub fn has_turns(&self) -> bool {
         !self.turns.iter().all(BTreeMap::is_empty)
     }

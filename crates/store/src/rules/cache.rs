@@ -23,6 +23,7 @@ use super::room::Books;
 use crate::format::rows::{Installed, OutboxEnds, Size};
 
 const PROGRAM_BYTES: usize = 416;
+const CONFINEMENT_BYTES: usize = 64;
 
 /// A program's row, and beside it all that most events need of that. So they touch none of its dozen lines of memory.
 #[derive(Debug)]
@@ -39,7 +40,9 @@ pub struct Cache {
     /// Some of the events that have rows.
     events: BTreeMap<Seq, Arc<Event>>,
     programs: HashMap<Name, CachedProgram>,
-    /// The size of those two.
+    /// Whether they are confined, for programs whose rows have had no room. One commit may fire thousands.
+    confinements: BTreeMap<Name, bool>,
+    /// The size of those three.
     row_bytes: usize,
     pub(super) marks: Partners<Mark>,
     pub(super) outbox_ends: Partners<OutboxEnds>,
@@ -66,7 +69,7 @@ pub struct Cache {
     pub(super) drained_at: Option<Millis>,
 }
 
-fn program_weight(row: &Installed) -> usize {
+pub(super) fn program_weight(row: &Installed) -> usize {
     PROGRAM_BYTES + row.annotation.len() + row.program.heap_bytes()
 }
 
@@ -142,11 +145,20 @@ impl Cache {
         Some(row.clone())
     }
 
+    pub(super) fn is_confined(&self, name: &Name) -> Option<bool> {
+        self.confinements.get(name).copied()
+    }
+
     pub(super) fn set_program(&mut self, name: &Name, row: Option<Arc<Installed>>, limit: usize) {
+        self.row_bytes -= self.confinements.remove(name).map_or(0, |_| CONFINEMENT_BYTES);
         if let Some(old) = self.programs.remove(name) {
             self.row_bytes -= program_weight(&old.row);
         }
-        if let Some(row) = row.filter(|_| self.row_bytes < limit) {
+        let Some(row) = row else { return };
+        if self.row_bytes >= limit {
+            self.row_bytes += CONFINEMENT_BYTES;
+            self.confinements.insert(name.clone(), row.program.bounds.can.is_some());
+        } else {
             self.row_bytes += program_weight(&row);
             let accepts_all_senders = row.program.accept_from.iter().any(|entry| entry == "*");
             self.programs.insert(name.clone(), CachedProgram { row, stream: None, accepts_all_senders });

@@ -88,6 +88,7 @@ pub struct Shard {
     counters: Counters,
     /// By all edits of this leadership.
     written_bytes: u64,
+    read_program_bytes: u64,
 }
 
 impl Shard {
@@ -148,6 +149,7 @@ impl Shard {
             overview: Overview::new(now.mono),
             counters: Counters::default(),
             written_bytes: 0,
+            read_program_bytes: 0,
         };
         shard.on_new_settings();
         for (space, header) in headers.iter().filter(|(space, _)| config.lane.has(space.space_hash())) {
@@ -163,7 +165,11 @@ impl Shard {
             return redirect(context, asker);
         }
         self.overview.meter.count(hash);
+        let (is_a_clients, before) = (call.is_new_work(), self.read_program_bytes);
         self.call(context, asker, &call.space, call.request, call.issued);
+        if is_a_clients && self.read_program_bytes - before >= crate::rules::STEP_BYTES as u64 {
+            context.admission.use_up_round();
+        }
     }
 
     /// Takes a `Call`, a `ClearFaults`, a `Cut`, a `Settle`, a `Tally`, a `Survey` or an `Alive`.

@@ -9,7 +9,7 @@ use tidewell_model::storage::Table;
 use tidewell_model::version::SEVENTH;
 use tidewell_model::wave::{DerivedUpdate, Verdict, Wave, Write};
 use tidewell_model::{ErrorCode, EventErrorCode, Seq};
-use tidewell_store::HttpOrder;
+use tidewell_store::{Arrival, HttpOrder};
 
 use crate::expect;
 use crate::http::{answer, request};
@@ -300,4 +300,44 @@ fn a_wave_that_would_read_many_large_values_to_remove_them_has_to_come_in_parts(
         let wave = Wave { derived, ..world.wave("a") };
         assert_eq!(briefly(world, |world| world.judge("a", wave)), verdict);
     }
+}
+
+fn with_large_configs() -> World {
+    let mut world = installed();
+    for number in 0..ROWS {
+        let mut deploy = deploy(&format!("t{number}"), code("told", &[], &["doc"]));
+        if let Request::Deploy { config, .. } = &mut deploy {
+            *config = Some(json(&large(number)));
+        }
+        world.ok("a", deploy);
+    }
+    world.change_leader();
+    world
+}
+
+#[test]
+fn programs_with_large_configs_are_read_for_one_commit_that_fires_them_and_that_ends_its_round() {
+    let world = &mut with_large_configs();
+    let lets_another_in = |world: &mut World| {
+        let (id, request) = (world.call_id(), Request::Commit(commit(&[("doc", Some("0"))])));
+        let call = Arrival { from: CLIENT, id, space: name("b"), request, issued: None, seems_forged: false };
+        world.admission.offer(call, false).is_some()
+    };
+    world.admission.end_round();
+    world.put("a", "doc", "1");
+    assert!(!lets_another_in(world));
+    world.admission.end_round();
+    assert!(world.admission.next(|_| false).is_some());
+
+    briefly(world, |world| world.put("a", "doc", "2"));
+    assert!(lets_another_in(world));
+}
+
+#[test]
+#[should_panic(expected = "bytes at once")]
+fn known_issue_a_deploy_of_many_programs_reads_all_their_configs_at_once() {
+    let world = &mut with_large_configs();
+    let again = |number| (deploy(&format!("t{number}"), code("told", &[], &["doc"])), None);
+    let all = Request::DeployAll { deploys: (0..ROWS).map(again).collect(), is_rehearsal: false };
+    briefly(world, |world| world.ok("a", all));
 }

@@ -21,6 +21,7 @@ use crate::format::rows::{
 };
 use crate::part;
 use crate::problem::{Problem, Result, absent_if_malformed};
+use crate::rules::cache::program_weight;
 use crate::rules::events::ticks::check_upgraded_schedules;
 use crate::rules::{Edit, Growth};
 
@@ -38,6 +39,7 @@ impl<P> Edit<'_, P> {
             return Ok(Some(cached));
         }
         let row = self.stored.program(name)?.map(Arc::new);
+        self.gathered.count_read_program(row.as_deref().map_or(0, program_weight));
         self.cache.keep_program(name, row.clone(), self.setting.cache_bytes);
         Ok(row)
     }
@@ -47,6 +49,9 @@ impl<P> Edit<'_, P> {
     }
 
     pub(in crate::rules) fn is_confined(&mut self, program: &Name) -> Result<bool> {
+        if let Some(is_confined) = self.cache.is_confined(program) {
+            return Ok(is_confined);
+        }
         Ok(absent_if_malformed(self.program(program))?.is_some_and(|row| row.program.bounds.can.is_some()))
     }
 }
@@ -185,8 +190,9 @@ impl Edit<'_, part::Programs> {
     }
 
     pub(in crate::rules) fn upgrade(&mut self, from: CodeHash, to: &Arc<Code>) -> Result<Seq> {
-        let mut moved = Vec::new();
+        let (mut moved, mut bytes) = (Vec::new(), 0);
         self.stored.scan(&PROGRAMS, &Span::all(), |key, row| {
+            bytes += row.len();
             let found = self.stored.scanned_program(key, row)?.filter(|(_, old)| old.program.code == from);
             if let Some((name, old)) = &found {
                 self.check_code(name, &old.program.bounds, &to.manifest)?;
@@ -201,6 +207,7 @@ impl Edit<'_, part::Programs> {
             }));
             Ok(true)
         })?;
+        self.gathered.count_read_program(bytes);
         if moved.is_empty() {
             return Err(no_such_code(from));
         }

@@ -492,6 +492,7 @@ impl Edit<'_, part::Triggers> {
         if self.cache.triggers.is_none() {
             let mut triggers = Triggers::default();
             self.stored.scan(&PROGRAMS, &Span::all(), |key, row| {
+                self.gathered.count_read_program(row.len());
                 if let Some((name, row)) = self.stored.scanned_program(key, row)? {
                     triggers.add(&name, &row.program.manifest.triggers);
                 }

@@ -27,6 +27,8 @@ pub struct Gathered {
     pub(in crate::rules) key_time: KeyTime,
     /// Of the requests that it has looked at, and the timers that it has deleted.
     pub read_bytes: usize,
+    /// Of programs' rows, which it needs all at once.
+    pub read_program_bytes: usize,
     pub finished: Vec<EventStatus>,
     /// See [`crate::Output::needs_referees`].
     pub needs_referees: bool,
@@ -118,6 +120,7 @@ impl Gathered {
             quota,
             key_time,
             read_bytes,
+            read_program_bytes,
             finished,
             needs_referees,
             rollback,
@@ -126,7 +129,7 @@ impl Gathered {
         let Written { values, logged } = written;
         let OfOutbox { outgoing, outgoing_bytes, sent } = outbox;
         (*queue, *requests, *quota, *key_time, *needs_referees, *rollback) = Default::default();
-        (*repeat_feed, *nudge, *outgoing_bytes, *read_bytes) = Default::default();
+        (*repeat_feed, *nudge, *outgoing_bytes, *read_bytes, *read_program_bytes) = Default::default();
         if !outgoing.is_empty() {
             outgoing.clear();
         }

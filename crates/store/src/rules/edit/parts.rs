@@ -301,6 +301,12 @@ impl<P> Lent<&mut Cache, P> {
     }
 }
 
+impl<P> Lent<&mut Gathered, P> {
+    pub(in crate::rules) fn count_read_program(&mut self, bytes: usize) {
+        self.0.read_program_bytes += bytes;
+    }
+}
+
 impl Lent<&mut Cache, part::Queue> {
     pub(in crate::rules) fn take_event(&mut self, seq: Seq) -> Option<Arc<Event>> {
         self.0.take_event(seq)

@@ -181,6 +181,7 @@ impl Shard {
             self.outbound.on_queued(space, key);
         }
         self.outbound.read_bytes += gathered.read_bytes as u64;
+        self.read_program_bytes += gathered.read_program_bytes as u64;
         if gathered.requests.has_late_cancels {
             self.outbound.cancelling.add(space);
         }
