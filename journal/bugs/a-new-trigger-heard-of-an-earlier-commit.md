@@ -12,6 +12,8 @@
 
 **What failed.** At first it also kept back a change that no write had made: a deploy's own triggers can make a value too large, and so an error. Two tests in `api/trigger_limits.rs` showed that. A change to or from an error is now always told, and a further deploy with such triggers ends the muting.
 
+It also took a prefix for new that replaced a wider or narrower one, so a tester's redeploy lost a change, 5 times of 5. A prefix that overlaps one of any program that the deploy replaces is no longer new (`a_trigger_that_takes_over_from_another_…`).
+
 **What stays.** If the same deploy replaces the program of the value, or an input is written before the value is stored, one evaluation has both changes, and the trigger is told. So is a confined program that is owed deferred events.
 
 **Cost.** One more row for each written document, until the followed values are current. A new kind of row, so it begins at `finalize`.

@@ -1,6 +1,7 @@
 //! First values and new triggers, which the store judges by its record of writes.
 
 use tidewell_model::hops::Hops;
+use tidewell_model::request::Request;
 use tidewell_model::storage::Table;
 use tidewell_model::version::SEVENTH;
 use tidewell_model::wave::{DerivedUpdate, GraphNode, Input, Verdict, Wave};
@@ -103,4 +104,20 @@ fn known_issue_a_trigger_that_comes_with_new_code_for_its_value_hears_of_an_earl
         |world: &mut World| _ = world.ok("a", deploy("p", code("more", &["d"], &["@p/d"])));
     let told = told_after_a_deploy(adding_a_trigger, false);
     assert!(!told.contains(&"p".to_owned()), "known issue: a trigger that comes with new code is told");
+}
+
+#[test]
+fn a_trigger_that_takes_over_from_another_hears_of_the_change_that_was_under_way() {
+    // The program `u` has followed `@p/`.
+    let moved = |program: &str, prefix: &str| (deploy(program, code(prefix, &[], &[prefix])), None);
+    let cases = [
+        (vec![moved("u", "@p/d")], "u"),
+        (vec![moved("u", "@")], "u"),
+        (vec![moved("u", "plain/"), moved("w", "@p/")], "w"),
+    ];
+    for (deploys, heir) in cases {
+        let all = Request::DeployAll { deploys, is_rehearsal: false };
+        let told = told_after_a_deploy(|world| _ = world.ok("a", all.clone()), true);
+        assert!(told.contains(&heir.to_owned()), "{told:?}");
+    }
 }

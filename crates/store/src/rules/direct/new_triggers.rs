@@ -5,8 +5,6 @@
 //! A value can also become an error, or cease to be one, without any write: for example by the size of its triggers' events.
 //! So such a change is always told, and so is any after the triggers have changed again.
 
-use std::collections::BTreeSet;
-
 use tidewell_model::program::Manifest;
 use tidewell_model::version::SEVENTH;
 use tidewell_model::wave::Wave;
@@ -20,7 +18,8 @@ use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
 impl Edit<'_, part::Followed> {
-    /// Comes before the deploy has its seq, since its own code may change a value.
+    /// Comes before the deploy has its seq, since its own code may change a value. `old` has the triggers of all the
+    /// programs that it replaces or removes.
     pub(in crate::rules) fn note_new_triggers(
         &mut self,
         name: &Name,
@@ -33,9 +32,14 @@ impl Edit<'_, part::Followed> {
         {
             return;
         }
-        let (seq, old) =
-            (self.header.seq, BTreeSet::from_iter(old.iter().flat_map(|old| old.triggers.iter())));
-        for prefix in new.triggers.iter().filter(|prefix| prefix.starts_with('@') && !old.contains(prefix)) {
+        // One that takes over from another is owed all that that one was.
+        let overlaps = |prefix: &Text| {
+            let mut replaced =
+                old.iter().flat_map(|old| old.triggers.iter()).filter(|it| it.starts_with('@'));
+            replaced.any(|it| it.starts_with(prefix.as_str()) || prefix.starts_with(it.as_str()))
+        };
+        let seq = self.header.seq;
+        for prefix in new.triggers.iter().filter(|prefix| prefix.starts_with('@') && !overlaps(prefix)) {
             self.put(&NEW_TRIGGERS, &(name.clone(), prefix.clone()), &seq);
             *self.header.notes_mut() = Notes::Taken;
         }

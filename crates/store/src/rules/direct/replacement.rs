@@ -153,12 +153,8 @@ impl Edit<'_, part::Programs> {
             new.map_or(Ok(()), |new| self.count_code_use(new.code, &new.manifest, 1))?;
         }
         for replacement in &all {
-            if let [old, Some(new)] = replacement.programs() {
-                self.followed().note_new_triggers(
-                    &replacement.name,
-                    old.map(|old| &old.manifest),
-                    &new.manifest,
-                );
+            if let [_, Some(new)] = replacement.programs() {
+                self.followed().note_new_triggers(&replacement.name, Some(&old), &new.manifest);
             }
         }
         let seq =
