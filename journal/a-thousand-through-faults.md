@@ -72,7 +72,7 @@ The only limit that we can count is that of a repair: 12 s of silence after the 
 So forming is nearly all waiting. Under the light load the control group's busiest machine was at 0.89 of the mean. A node had 337 links on average, since effects and forwarded requests go anywhere, and at most 459 MiB and 2,289 open files.
 An event cost 39 writes to other nodes, counting all other traffic. The consumer of the whole feed was typically 0.8 s behind, and at most 33 s, while shards lacked their majority.
 
-**Two faults were not planned.** In the second half the machines' network lost the links between four of them and hundreds of others, for minutes. Up to 245 nodes then [went through a third](cut-links.md), and none was taken to be down.
+**Two faults were not planned.** In the second half the machines' network lost many of the links of four of them, for minutes. Up to 245 nodes then [went through a third](cut-links.md), and none was taken to be down.
 And just after the loss of the tenth, one leader stepped down because too few machines told their time. It was not traced.
 
 ## The overload
