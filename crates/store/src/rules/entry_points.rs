@@ -414,7 +414,7 @@ entry_points! {
         pub(super) fn lags_of(wave: &Wave) -> Lags;
         pub(super) fn is_merged(id: &DocId, lags: &Lags) -> Result<bool>;
         pub(super) fn remember_lags(wave: &Wave, lags: &mut Lags) -> Result<()>;
-        pub(super) fn note_new_triggers(name: &Name, old: Option<&Manifest>, new: &Manifest);
+        pub(super) fn note_new_triggers(old: &Manifest, new: &[(&Name, &Manifest)]);
         pub(super) fn forget_new_triggers() -> Result<()>;
         pub(super) fn keep_earlier_triggers(
             id: &DocId, triggers: &mut Vec<(Text, Name)>, search: &mut LazySearch<'_>

@@ -221,9 +221,8 @@ impl Edit<'_, part::Programs> {
         self.store_code(to)?;
         self.note_patches(moved.iter().map(|(name, ..)| (name.clone(), Some(to.hash))).collect())?;
         self.followed().begin_change(false)?;
-        for (name, _, old, _) in &moved {
-            self.followed().note_new_triggers(name, Some(old), &to.manifest);
-        }
+        let upgraded = Vec::from_iter(moved.iter().map(|(name, ..)| (name, &to.manifest)));
+        self.followed().note_new_triggers(&moved[0].2, &upgraded);
         let changes_followers = follows_values(&moved[0].2) || follows_values(&to.manifest);
         let version = self.change_programs(true, changes_followers, |edit, version| {
             // Once for all, since each count is written with the manifest.

@@ -5,6 +5,8 @@
 //! A value can also become an error, or cease to be one, without any write: for example by the size of its triggers' events.
 //! So such a change is always told, and so is any after the triggers have changed again.
 
+use std::collections::BTreeSet;
+
 use tidewell_model::program::Manifest;
 use tidewell_model::version::SEVENTH;
 use tidewell_model::wave::Wave;
@@ -20,28 +22,24 @@ use crate::rules::Edit;
 impl Edit<'_, part::Followed> {
     /// Comes before the deploy has its seq, since its own code may change a value. `old` has the triggers of all the
     /// programs that it replaces or removes.
-    pub(in crate::rules) fn note_new_triggers(
-        &mut self,
-        name: &Name,
-        old: Option<&Manifest>,
-        new: &Manifest,
-    ) {
+    pub(in crate::rules) fn note_new_triggers(&mut self, old: &Manifest, new: &[(&Name, &Manifest)]) {
         if self.header.derived_values_are_current()
             || self.header.cold.life.restoring.is_some()
             || self.setting.version < SEVENTH
         {
             return;
         }
+        let (seq, replaced) = (self.header.seq, BTreeSet::from_iter(old.triggers.iter().map(Text::as_str)));
         // One that takes over from another is owed all that that one was.
-        let overlaps = |prefix: &Text| {
-            let mut replaced =
-                old.iter().flat_map(|old| old.triggers.iter()).filter(|it| it.starts_with('@'));
-            replaced.any(|it| it.starts_with(prefix.as_str()) || prefix.starts_with(it.as_str()))
+        let overlaps = |prefix: &str| {
+            replaced.range(prefix..).next().is_some_and(|it| it.starts_with(prefix))
+                || (1..prefix.len()).filter_map(|length| prefix.get(..length)).any(|it| replaced.contains(it))
         };
-        let seq = self.header.seq;
-        for prefix in new.triggers.iter().filter(|prefix| prefix.starts_with('@') && !overlaps(prefix)) {
-            self.put(&NEW_TRIGGERS, &(name.clone(), prefix.clone()), &seq);
-            *self.header.notes_mut() = Notes::Taken;
+        for &(name, new) in new {
+            for prefix in new.triggers.iter().filter(|prefix| prefix.starts_with('@') && !overlaps(prefix)) {
+                self.put(&NEW_TRIGGERS, &(name.clone(), prefix.clone()), &seq);
+                *self.header.notes_mut() = Notes::Taken;
+            }
         }
     }
 

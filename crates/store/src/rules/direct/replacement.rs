@@ -152,11 +152,8 @@ impl Edit<'_, part::Programs> {
             // Before any use ends, so that code which passes from one program to another is never without a user.
             new.map_or(Ok(()), |new| self.count_code_use(new.code, &new.manifest, 1))?;
         }
-        for replacement in &all {
-            if let [_, Some(new)] = replacement.programs() {
-                self.followed().note_new_triggers(&replacement.name, Some(&old), &new.manifest);
-            }
-        }
+        let deployed = all.iter().filter_map(|it| Some((&it.name, &it.programs()[1]?.manifest)));
+        self.followed().note_new_triggers(&old, &Vec::from_iter(deployed));
         let seq =
             self.change_programs(false, follows_values(&old) || follows_values(&new), |edit, seq| {
                 all.into_iter().map(|it| edit.write_replacement(it, seq)).collect()
