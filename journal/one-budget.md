@@ -86,4 +86,4 @@ These are the highest resident peaks of three real nodes with `--memory 128MiB`,
 - [Six loads together](bugs/several-large-loads-together-pass-the-allowance.md) still pass the allowance, by about a fifth.
 - Waves that a shard cannot take stay in memory until it can. [Several such shards](bugs/stalled-shards-hold-up-large-runs.md) can hold all that large runs may have.
 - An open space keeps [what its programs declare](bugs/some-memory-is-beyond-the-budget.md).
-- Each lane may pass its cache's share by 16 MiB, and its lines of small readers by up to 80 more. No load was built for that with many lanes.
+- Each lane may pass its cache's share by 16 MiB, and its lines of small readers by up to 80 more. A tester of tenants took a node with `--memory 128MiB --threads 16` to 1,378 MiB, with 32 spaces whose handlers each read 240 MB. That was before [an ended run's reads were evicted at once](bugs/queued-events-and-reads-escaped-the-bounds-on-memory.md), and was not run again.
