@@ -63,3 +63,8 @@ At the brief's size and peak, that form missed both targets: 17 of 24 copies wer
 | A source sent about 80 MB/s of packed rows, which by our estimate is the greatest pace. A copy of 480 MB of files was about 560 MB on the way, so rows are far larger than we had allowed for. | A repair's least pace is the store's size in 50 s, up to 256 MiB/s. Other copies get it in 160 s, up to 77. |
 | Only leaders sent, since the newest state was chosen. In the return, both copies came from one store, while its teammate sent nothing. | Any sound copy within 100 entries of the newest may be a new copy's source. |
 | The returned store was 20% busy, and took two at a time. | It takes four. |
+
+[A second run](coming-back-on-six.md) had three copies after 154 s, and settled 302 s after the return, so both targets are still missed. **The higher pace of repairs was a wrong guess.** The takers were then 80 to 97% busy, the copies came hardly sooner, and four times as many events were refused.
+So repairs are back at the store's size in 75 s, and 128 MiB/s at most. That has not run on machines together with the other two changes.
+
+What stands in the way is the CPU time of unpacking, compressing and writing each row anew, on machines that are already 70% busy. Sending [the files as they are](copies-as-files.md#the-cost) was not built. Nor did we find why a returned store's first move waits 45 s.

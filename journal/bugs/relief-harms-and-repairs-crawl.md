@@ -30,6 +30,6 @@ One machine fell silent for 190 s. Only 15 of its 24 copies had been ordered by 
 
 **Cause.** A store whose queues waited took part in one copy at a time, at 8 MiB/s, however much there was to do.
 
-**Fix.** See [repairs in time](../repairs-in-time.md), which also has two causes of slow returns.
+**Partly fixed:** it still takes over two minutes. See [repairs in time](../repairs-in-time.md), which also has two causes of slow returns.
 
 **Tests.** `a_lost_machines_copies_are_back_within_two_minutes_…`, `a_large_store_gives_way_to_events_only_…` and `a_store_that_the_controller_hears_before_…`. The second came with the final pace, and only its predecessor was run against the old one.

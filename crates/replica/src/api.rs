@@ -39,7 +39,7 @@ pub struct Config {
     /// The size that appends to a lagging copy and chunks of snapshots aim for.
     pub chunk_bytes: usize,
     /// The node sends and takes in copies at up to twice this in all, and at an eighth of it while its events wait.
-    /// It always sends this much to those that their groups need. A large store's repairs get more: see `pace.rs`.
+    /// It always sends this much to those that their groups need.
     pub snapshot_bytes_per_s: usize,
 }
 

@@ -21,8 +21,8 @@ const LEAST_SHARE: u64 = 60;
 const FIRST_SHARE: u64 = 250;
 const HURRIED_SHARE: u64 = 500;
 /// The least pace would copy as many bytes as the store's files have in so many seconds, and goes up to this share. Rows
-/// take nearly twice that on the way. A repair, of groups that lack a voter, may pass the greatest pace of other copies.
-const OWED_TO_REPAIRS: (u64, u64) = (50, 2_000);
+/// take nearly twice that on the way. Repairs are of groups that lack a voter.
+const OWED_TO_REPAIRS: (u64, u64) = (75, 1_000);
 const OWED_TO_MOVES: (u64, u64) = (160, 600);
 const PRESSED_FROM_SHARE: u64 = 400;
 /// Harm takes all of the share in about this time, and calm gives all of it back in that.

@@ -73,7 +73,7 @@ fn a_large_store_gives_way_to_events_only_as_far_as_its_copies_still_end_in_time
         cluster.await_that("the copy", |cluster| cluster.status(3, 1).is_some_and(|it| it.has_state))
     };
     let [repair, long_move] = [true, false].map(time_a_copy);
-    assert!((50_000..75_000).contains(&repair), "{repair} ms");
+    assert!((75_000..112_500).contains(&repair), "{repair} ms");
     assert!((160_000..240_000).contains(&long_move), "{long_move} ms");
 }
 
