@@ -49,7 +49,9 @@ After the first run, followers became sources too, large stores got a higher pac
 | In the rest of the repair | 5,370 | 21,839 |
 | After the return | 18,484 | 0 |
 
-**So the higher pace did not shorten the repair, and four times as many events were refused during it.** The last copies were sooner only at the end, and one of them because its old store was back. The takers carry their own quarter of the load beside the copying, and have little CPU time left.
+**So the higher pace did not shorten the repair, and four times as many events were refused during it.** Only its last shards were done sooner, one of them because its old store was back. The takers carry their own quarter of the load beside the copying, and have little CPU time left.
 That is what stands in the way: 11 GB must be taken in by three machines that are two thirds busy already. Less work for each byte copied, or a spare machine, was not tried.
+
+So the higher pace was [taken back](repairs-in-time.md). No run on six machines followed that.
 
 The return gained much more. The store was idle, and four copies at a time took no longer than two. Its first move still began only 45 s after it was back. In the first run the load ended 310 s after the return, so its 453 s are too kind.
