@@ -379,7 +379,9 @@ impl Controller {
     fn hear_of_group(&mut self, now: Millis, txn: &mut dyn Txn, path: &[NodeId], report: ShardReport) {
         let (mut route, mapped) = (report.route.clone(), self.atlas.route(report.route.shard));
         let is_outdated = mapped.is_some_and(|it| (it.generation, it.term) > (route.generation, route.term));
-        let is_news = mapped.is_none_or(|it| (it.generation, it.leader) != (route.generation, route.leader));
+        // Only its term shows that a shard has run between two outages, if the same store has led it again.
+        let state_of = |it: &Route| (it.generation, it.term, it.leader);
+        let is_news = mapped.is_none_or(|it| state_of(it) != state_of(&route));
         let is_unordered = self.planner.order_for(route.shard).is_none_or(|it| matches!(it, Order::Split(_)));
         let ousted = mapped.filter(|it| is_unordered && it.leader != route.leader).and_then(|it| it.leader);
         if is_outdated || !self.planner.hear(now, report, mapped.is_none()) {

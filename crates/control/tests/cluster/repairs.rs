@@ -134,3 +134,14 @@ fn a_disk_that_is_nearly_full_for_seconds_moves_nothing_and_one_that_stays_so_sh
     assert_eq!(cluster.take_orders()[&(RecordKind::Move, Reason::Disk)], 2);
     assert_eq!(copies_on(&cluster, 4), held - 2);
 }
+
+/// An order to give a shard up is held to the term in the map.
+#[test]
+fn the_map_learns_the_term_of_a_leader_that_is_elected_again() {
+    let mut cluster = grown_to(3);
+    let shard = cluster.shards().next().unwrap().shard;
+    cluster.groups.get_mut(&shard).unwrap().route.term += 1;
+    cluster.run(60_000);
+    let mapped = cluster.members[&store(0).id()].atlas().routes().find(|it| it.shard == shard);
+    assert_eq!(mapped, Some(&cluster.groups[&shard].route));
+}
