@@ -157,3 +157,15 @@ A reader who had written none of them compared each with its original.
 | Test | Verdict |
 |---|---|
 | The checker of effects, and `sim --timers` | **Weaker about listings, and stricter about losses,** [as the mechanism is](cancels-in-doubt.md). A send may now be listed if its cancel is up to a second late by the stamps while a store's clock was wrong. A cancel that is late by its stamps may no longer count in silence. |
+| `…takes_part_in_one_repair_at_a_time` (deleted), `…only_one_large_shard…`, `repairs_take_turns…` | **Weaker, as the mechanism is:** [busy stores now repair at full width](bugs/relief-harms-and-repairs-crawl.md). Five busy stores could have two repairs among them, and that demand is gone. A store may take four large shards, for one. A copy that it takes counts once towards its four, for twice. Set-ups of the last two are the same. They hide no failure: the old limit was a known issue, whose heir demands all copies back within two minutes. |
+| `posts_wait_under_two_seconds_…`, once a known issue | Stricter about waits: 1.9 s in four chosen seeds, for 3 s in one. **Weaker twice.** It no longer demands that 5,000 posts were made. And it no longer expects a wait over 1.5 s, so no test marks that target, which is [still missed](bugs/calls-went-back-to-a-silent-leader.md) and still listed as a known issue. |
+| `a_tick_that_many_spaces_share_…` | Stricter later on: 250 ms of waiting work, for 1 s, with 1,500 spaces, for 500, and a lone timer must be on time to 500 ms. **Weaker at the onset:** nothing is measured until 200 handlers have run, which is 2 s at the original's cost. The original counted from the first. Its symptom would still fail, but a first line of about 2 s would pass unseen. The case of ticks that are spread out is gone. |
+| `large_sends_for_a_full_space_…`, `slow_loads_that_fill_the_memory_…` | Stricter. Each of 120 sends must arrive in one round trip, for one send in 1 s, at two versions and also beside 20 full spaces. They are sent in the jam's first 12 s, where the original's came just after. A program may wait 100 ms, for 3 s, in nine set-ups that include the original's. Each has dropped its easy control case. A harder case of slow loads is a new known issue. |
+| `repeats_of_refused_posts_…`, now `new_posts_are_taken_again_…` | **Its workload changed:** the lane has a fifth of the pace, at the same loads, and repeats back off as the packages' do, for a fixed 40 a step. **The last repeat may come at 53 s, for 40,** but the room that new posts leave cannot clear the backlog before 50. Stricter otherwise: no new post is refused from 21 s on, for 22, with four numbers of spaces, and waits are bounded. The old workload is not played, so nothing here shows that it passes. |
+| The simulator's audit of knocks | As strict for whole rows, and about each row's commit. **Weaker for knocks,** which are new and rightly differ from their rows: only the parcel is compared, and only if the whole row was seen before. Two knocks are not compared with each other. It hides no failure. |
+| `a_node_with_more_memory_takes_more_watches` | **Weaker for small nodes, as the mechanism is.** One of 256 MiB had to take as many as one of 1 GiB. Now one of 512 MiB must take half as many, since the least bound fell from 512 to 160 MiB. The next test pins that. It hides no failure. |
+| `only_so_many_runs_…` | It is new, and was changed for crowded machines. Stricter within 500 ms: exactly two runs grow, for fewer than six. **Weaker after that: it demands no bound at all,** and passes in silence. So on a slow machine it could hide a broken bound. |
+| Five known issues of memory, now `scheduler/budget.rs` | Stricter for four: 20 MiB, for 24, and each must pass that without the budget. The test sets the new budget to 24 MiB. Runs that wait for a load are measured after 0.5 s, for 3 s, and finished runs of a single space are no longer tried. **Weaker for builds:** 20 MiB in one executor after 500 steps, for a peak of 16 MiB in all of them over 5,000. But the allocator now counts, and commits are stalled. A peak that has passed by then would not show. |
+| The listings in `shard/room.rs` | Stricter. The first answer must show all 400 MB, where 100 to 399 were expected. The test's disk reports exactly a third of its rows' size, so this says nothing of the real engine's estimates. |
+| `play` in `rocks/plan_tests.rs` | The same seeds, costs and limits, with **another model:** a job now goes no faster than its one or two threads. That is stricter about waiting files, and easier on the limit of 1.7 times the need, since it caps a burst. A heavier load has a new test. |
+| The checker's `leave_open` | **Weaker, and by more than the manual asks.** It was changed when a seed failed. The manual already allowed a listed cancel after most clocks *went back*. The checker now allows one, however late, whenever two stores' clocks were wrong at once, in either direction and by any amount. So it could hide a needless listing there, and the change came with no test of that edge. A listed send that arrives is still flagged. |
