@@ -22,3 +22,17 @@ Testers and developers left these, and none has been shown twice. [Others are se
 - Three one-core nodes at 4,000 events a second used 46 to 52% of their cores with 24 shards, and 37 to 43% at a35585d0, in one run each. The rise was spread over lanes, Raft and sockets.
 - Slow founders with 25 groups kept electing while 27 nodes joined. One-core founders now begin with six shards, which avoids it in the simulator. Why the elections did not end is not known, and slow founders with more cores may still meet it.
 - The simulator's judge excuses a withheld answer by any later leap of its space's seq, even one after the answer.
+
+## From the testers of 0.7.0's limits
+
+Each was seen once or only read, and none has been tried.
+
+- A removed program's queued events did not fail while one of them waited for a load, and a deploy of that name got 503 meanwhile.
+- After the library's shard is given up, a new release sweeps the old code from the spare copy, which a space that refuses the release still needs.
+- One run reset a whole feed amid splits and losses of power. It may be the known issue, and three tries did not repeat it.
+- `structuredClone` would strip an `ExactNumber` of its class.
+- Behind one URL, a shared socket stays with a node that answers 429, since only a 503 retires it.
+- One space's 200 large readers delayed another's read of 20 MB by 3.2 s. Under a heavy overload, some large events waited for 77 s, until it ended.
+- No metric shows the budget of memory, so a slow leak of its grants would go unnoticed.
+- A store that is named as lost twice gets the grace of an outage again.
+- Among 500 machines, one leader stepped down because too few machines told their time, after a tenth had been lost.
